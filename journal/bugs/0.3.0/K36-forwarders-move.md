@@ -10,4 +10,9 @@
 
 **Test.** `a_vm_that_has_lost_no_flow_forwards_a_neighbours_datagrams_after_its_boot_or_move`.
 
-**Cost.** One optional field. A move from 0.3.0, and a boot of a port that has had another host, still wait.
+**Cost.** One optional field. A move from 0.3.0 still waits.
+
+**The rest, later.** Any boot now keeps the age of the port's last table, and a binding that comes back from another host begins it again. The last host of a cold migration sends that age with its flows.
+The tests are `a_vm_that_has_once_moved_forwards_a_neighbours_datagrams_after_its_boot` and `a_vm_forwards_a_neighbours_datagrams_after_a_cold_migration`.
+
+**Left.** If no host has the last flows, the wait stays: `a_vm_forwards_a_neighbours_datagrams_after_its_evacuation`. The neighbour's host does know whether it translates that socket. Asking it was not attempted.

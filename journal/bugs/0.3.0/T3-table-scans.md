@@ -13,3 +13,5 @@
 **Cost.** One look-up in a B-tree for each flow that opens or ends.
 
 **Not taken.** A dense bitmap would take 128 KiB for each port with one flow at the table's end.
+
+**Left, and not attempted.** A handover still imports all of one VM's flows in one step, up to 262,144, and a pull reads up to 131,072. Other tenants' packets wait meanwhile. How long was not measured.

@@ -65,6 +65,9 @@ impl Flow {
     pub fn after_boot(mut self) -> Self {
         if self.is_translated_datagram() {
             self.proto.bits |= flag::LAST_LIFE;
+        } else if self.protocol() == protocol::TCP && self.opener == Side::Peer {
+            // It stays for the guest's reset, but is unproven, and so gives way in a full table.
+            self.proto.bits &= !flag::MATURE;
         }
         self
     }

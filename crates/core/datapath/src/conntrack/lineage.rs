@@ -2,6 +2,8 @@
 //!
 //! A host may still hold flows from the guest's earlier visit, and may be handed flows by a host that the guest has
 //! not come from. Clocks, versions and bindings order none of them. So each flow names the run that has it.
+//!
+//! Two runs may share a tag. So before a tag comes to mean a run on this host, the flows that have it get another.
 
 use meshgate_model::Generation;
 
@@ -44,6 +46,17 @@ impl Lineage {
             own: RunTag::of(table.map_or(binding.0, |it| it.run)),
             parent: table.and_then(|it| Some(RunTag::of(it.past.lacks?.run))),
         }
+    }
+
+    /// A tag for the flows of other runs that happen to have one of these.
+    pub fn stranger(self) -> RunTag {
+        let next = RunTag(self.own.0 ^ 0x8000);
+        if Some(next) == self.parent { RunTag(next.0 ^ 0x4000) } else { next }
+    }
+
+    /// For a flow from another host, where the run itself has never been.
+    pub fn foreign(self, flow: Flow) -> Flow {
+        if flow.run == self.own { Flow { run: self.stranger(), ..flow } } else { flow }
     }
 
     pub fn origin(self, flow: &Flow) -> Origin {

@@ -37,7 +37,7 @@ pub struct NatTable {
     pub is_frozen: bool,
     #[schema(8)]
     pub past: Past,
-    /// When it got its term, by this host's clock. Zero if no guest has used the port before.
+    /// When it got its term or its port came back from another host, by this host's clock. Zero if no guest has used the port before.
     #[schema(9)]
     pub term_since: Time,
     /// When any flow of datagrams that it lacks will have expired, by the machine's clock.
@@ -175,6 +175,14 @@ impl NatTable {
     /// Whether its guest runs here, as far as this host can know. Only then is it used, or added to.
     pub fn is_serving(&self) -> bool {
         self.is_attached && self.has_met_guest && !self.is_frozen
+    }
+
+    /// Whether its guest has run in no later table, as far as this host knows, and it has lost nothing [`term_since`](Self::term_since).
+    pub fn is_latest(&self) -> bool {
+        self.has_met_guest
+            && !self.is_frozen
+            && self.run != UNNAMED
+            && self.past.datagrams >= Coverage::Partial
     }
 
     /// Whether it has named its parent, and its guest has yet to send a frame. A paused one never does.

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     DropReason,
-    conntrack::{Flow, Found, NatTable, Side, State},
+    conntrack::{Flow, Found, NatTable, Origin, RunTag, Side, State, UNNAMED},
     pipeline::{CtState, FILTERED, FollowUp, Plan, Rejection},
     ports::{Event, LocalPort, Phase},
     time::{Millis, Time},
@@ -163,6 +163,16 @@ pub fn after(
                 effects,
             );
         }
+        Source::Guest(_)
+            if local.expects_flows(host.now) && may_be_earlier_visits(local, flow, None) =>
+        {
+            return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoFlow));
+        }
+        Source::OldHost(run, _)
+            if run != UNNAMED && may_be_earlier_visits(local, flow, Some(run)) =>
+        {
+            return Some(DropReason::NoFlow.into());
+        }
         Source::Guest(came) if came == host.now => return None,
         _ if replaces_open_flow(host, ct_state) => return Some(DropReason::NoFlow.into()),
         Source::OldHost(run, came)
@@ -174,6 +184,15 @@ pub fn after(
         Source::Guest(_) | Source::OldHost(..) | Source::Detour => return None,
     };
     hold(host, local, source, refusal, effects).or(Some(refusal.into()))
+}
+
+/// Whether a TCP flow is of no run that is known to have the connection, such as the frame's `sender`. The guest may have used
+/// its tuple again elsewhere, with another peer.
+fn may_be_earlier_visits(local: &LocalPort, flow: &Flow, sender: Option<u64>) -> bool {
+    flow.protocol() == protocol::TCP
+        && !flow.belongs_to_run()
+        && local.ownership().lineage().origin(flow) == Origin::Other
+        && sender.map(RunTag::of) != Some(flow.run)
 }
 
 /// A frozen table never changes. Nor does any for a frame of a run that its guest has fallen back from.

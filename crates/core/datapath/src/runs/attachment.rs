@@ -7,7 +7,7 @@ use uuid::Uuid;
 
 use super::{handover, presumption};
 use crate::{
-    conntrack::{Coverage, NatTable, Parent, Past, PortIndex, UNNAMED},
+    conntrack::{Coverage, NatTable, Parent, Past, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
     recovery::WHOLE_AFTER,
     time::{Millis, Time},
@@ -96,6 +96,7 @@ impl Attachment {
                 table.run == UNNAMED && (table.has_met_guest || table.past.lacks.is_none());
             table.device == Some(device) && (was_served || run.is_none_or(may_be_renamed))
         };
+        let (earlier, mut is_new_run) = (Vec::from_iter(cx.tables().map(|it| it.1.run)), false);
         match (named, run) {
             (Some((index, _)), _) if index == cx.index => {}
             (Some((index, table)), _) => {
@@ -112,7 +113,10 @@ impl Attachment {
             {
                 presumption::begin(cx);
             }
-            (None, Some(run)) => self.begin(run, cx),
+            (None, Some(run)) => {
+                is_new_run = true;
+                self.begin(run, cx);
+            }
             (None, None) => return cx.update_table(cx.index, |it| it.is_attached = false),
         }
         self.is_nameless = false;
@@ -123,6 +127,9 @@ impl Attachment {
                 (table.run, table.life) = (name.id, NatTable::life_of(name));
             }
         });
+        if let Some(run) = run.filter(|_| is_new_run) {
+            disown_earlier_runs(run, &earlier, cx);
+        }
         if let Some(old) = old_name.filter(|&old| run.is_some_and(|it| it.name.id != old)) {
             handover::succeed(old, cx);
         }
@@ -158,7 +165,8 @@ impl Attachment {
             let has_moved = cx.switchover().is_none_or(|it| it.previous().next().is_some());
             if has_moved || !cx.ownership().expects_guest {
                 // The flows that outlast a boot are still here, unless the last table had lost some.
-                let last = cx.ownership().table.filter(|_| presumption::has_last_table(cx));
+                let is_last = |it: &NatTable| it.is_latest() || presumption::has_last_table(cx);
+                let last = cx.ownership().table.filter(is_last);
                 table.term_since = last.map_or(cx.host.now, |it| it.term_since);
             }
             cx.update_ownership(|it| it.expects_guest = false);
@@ -224,6 +232,19 @@ impl Attachment {
     pub fn probe(&mut self, cx: &mut Context) {
         self.next_probe = cx.host.now + PROBE_GAP;
         cx.emit(Effect::ProbeGuest);
+    }
+}
+
+/// Any flow that has the tag of a run which has just begun is another's. So is one with its parent's, if an `earlier` run here has that too.
+fn disown_earlier_runs(Run { name, start }: Run, earlier: &[u64], cx: &mut Context) {
+    let parent = if let Start::From(parent) = start { Some(parent.id) } else { None };
+    let shares_tag = |run: u64| parent.is_some_and(|it| RunTag::of(it) == RunTag::of(run));
+    let is_parent_here = parent.is_some_and(|it| earlier.contains(&it));
+    if !(is_parent_here && shares_tag(name.id)) {
+        handover::disown(name.id, cx);
+    }
+    if let Some(&twin) = earlier.iter().find(|&&it| !is_parent_here && shares_tag(it)) {
+        handover::disown(twin, cx);
     }
 }
 

@@ -89,9 +89,10 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone,
         return;
     };
     // The others need no proof, but they become the guest's own only with the table of the run that had them.
+    let lineage = cx.ownership().lineage();
     let adopt = |flow: Flow| match lacked.run == UNNAMED || RunTag::of(lacked.run) == flow.run {
         true => Flow { run: RunTag::of(own.run), ..flow },
-        false => flow,
+        false => lineage.foreign(flow),
     };
     let refused = import(flows.clone().filter(|it| !it.belongs_to_run()).map(adopt), cx);
     // What was copied ahead of its other flows is then all that is left of them.
@@ -130,11 +131,20 @@ pub fn succeed(run: u64, cx: &mut Context) {
     cx.invalidate_copies();
 }
 
+/// The port's flows with that run's tag are not known to be its.
+pub fn disown(run: u64, cx: &mut Context) {
+    let stranger = cx.ownership().lineage().stranger();
+    cx.host.flows.retag_all(cx.index, RunTag::of(run), stranger);
+    cx.invalidate_copies();
+}
+
 /// Takes those that belong to no run from any copy that is at hand. The table claims nothing by that, so a refusal is no loss to it.
-pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
+/// Returns whether all have found room.
+pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
     let has_booted = cx.serving().is_some_and(|it| it.is_booted && it.child.is_none());
-    let others = flows.filter(|it| !it.belongs_to_run());
-    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx);
+    let lineage = cx.ownership().lineage();
+    let others = flows.filter(|it| !it.belongs_to_run()).map(|it| lineage.foreign(it));
+    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx) == Refused::Nothing
 }
 
 /// Call it before taking the whole past from the run's own parent. What that has not listed has ended since an earlier visit.

@@ -118,3 +118,58 @@ fn a_late_answer_to_a_caller_whose_flow_was_evicted_leaves_by_no_other_port() {
     world.wait(35_000);
     assert_eq!(world.send(vm, &answer).unwrap().1.from, SocketAddrV4::new(ip(PUBLIC), 5000));
 }
+
+#[test]
+fn flows_that_have_expired_take_no_room_from_a_vm_that_moves_in() {
+    assert!(keeps_its_flows_beside_a_crowd(200_000));
+}
+
+#[test]
+fn a_vm_that_moves_to_a_full_table_keeps_its_connections() {
+    let are_kept = keeps_its_flows_beside_a_crowd(0);
+    meshgate_testkit::expect_failure("a-move-to-a-full-table", || assert!(are_kept));
+}
+
+/// The crowd's flows have been idle for so long.
+fn keeps_its_flows_beside_a_crowd(idle: u64) -> bool {
+    let mut world = World::new();
+    shrink_table(&mut world, 1, 1_024);
+    let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let all = Vec::from_iter((0..500).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
+    (0..600).for_each(|_| _ = world.connect(other, "10.0.0.5:9", UDP).unwrap());
+    world.wait(idle);
+    world.move_to(vm, 1);
+    all.iter().all(|it| world.works(it))
+}
+
+#[test]
+fn the_callers_of_a_guests_last_life_make_room_for_new_ones() {
+    let mut world = World::new();
+    shrink_table(&mut world, 0, 1_024);
+    let (vm, caller) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    while let Some(connection) = world.connect(caller, "10.0.0.5:80", TCP) {
+        assert!(world.server_speaks(&connection));
+    }
+    world.boot(vm);
+    for _ in 0..500 {
+        let connection = world.connect(caller, "10.0.0.5:80", TCP).unwrap();
+        assert!(world.server_speaks(&connection));
+    }
+}
+
+/// Simulator seed 3500000000030. The reservation takes the slot of a flow that has been copied ahead.
+#[test]
+fn a_flow_that_is_displaced_during_a_move_does_not_come_back_on_the_new_host() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let old = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.float(vm, PUBLIC));
+    world.boot(vm);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(3_000);
+    let live = world.send(vm, &old.request).unwrap();
+    world.migrate(vm, 1);
+    world.send_rarp(vm);
+    world.edit(|cloud| cloud.detail(vm).floating.clear());
+    assert_eq!(world.send(vm, &old.request).filter(|it| *it != live), None);
+}

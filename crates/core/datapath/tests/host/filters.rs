@@ -610,13 +610,42 @@ fn a_vm_that_has_lost_no_flow_forwards_a_neighbours_datagrams_after_its_boot_or_
 
 #[test]
 fn a_vm_that_has_once_moved_forwards_a_neighbours_datagrams_after_its_boot() {
+    assert!(forwards_after_boot(|_, _| {}));
+}
+
+#[test]
+fn a_vm_forwards_a_neighbours_datagrams_after_a_cold_migration() {
+    assert!(forwards_after_boot(|world, vm| cold_move(world, vm, 2)));
+    assert!(forwards_after_boot(|world, vm| [2, 1]
+        .into_iter()
+        .for_each(|it| cold_move(world, vm, it))));
+}
+
+#[test]
+fn a_vm_forwards_a_neighbours_datagrams_after_its_evacuation() {
+    let arrives = forwards_after_boot(|world, vm| {
+        world.hosts[1].kill();
+        cold_move(world, vm, 2);
+    });
+    meshgate_testkit::expect_failure("forwarder-waits-after-a-boot", || assert!(arrives));
+}
+
+fn cold_move(world: &mut World, vm: meshgate_model::ObjectRef, host: usize) {
+    world.cloud.bind(vm, host);
+    world.power_on(vm);
+    world.edit(|_| {});
+    world.wait(1_000);
+}
+
+/// It has moved to host 1.
+fn forwards_after_boot(before_boot: fn(&mut World, meshgate_model::ObjectRef)) -> bool {
     let mut world = World::new();
     let (forwarder, neighbour) = (world.vm(0, "10.0.0.9"), world.vm(3, "10.0.0.5"));
     world.edit(|cloud| cloud.port(forwarder).port_security = false);
     world.move_to(forwarder, 1);
     let [before, after] = [(); 2].map(|()| world.packet(neighbour, SERVER, Kind::Udp));
     assert!(world.send(forwarder, &before).is_some());
+    before_boot(&mut world, forwarder);
     world.boot(forwarder);
-    let arrives = world.send(forwarder, &after).is_some();
-    meshgate_testkit::expect_failure("forwarder-waits-after-a-boot", || assert!(arrives));
+    world.send(forwarder, &after).is_some()
 }

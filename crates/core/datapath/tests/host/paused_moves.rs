@@ -67,3 +67,29 @@ fn a_silent_guest_whose_activation_is_taken_back_keeps_its_connections() {
     world.send_rarp(vm);
     assert_intact(&mut world, vm, &all);
 }
+
+/// Simulator seed 7000000000441. Host 1 takes the table early, and meets the guest while its port still waits for host 3.
+#[test]
+fn a_table_whose_parent_has_been_released_is_not_taken_again() {
+    let (mut world, vm, all) = crate::patience::talking();
+    world.hosts[3].pause();
+    world.edit(|cloud| {
+        cloud.bind(vm, 3);
+        cloud.bind(vm, 1);
+    });
+    world.wait(100);
+    world.publish();
+    world.send_rarp(vm);
+    world.restart(0, Disk::Blank);
+    world.move_to(vm, 3);
+    world.wait(5_000);
+    world.edit(|cloud| {
+        cloud.bind(vm, 1);
+        cloud.runs_on.insert(vm, 3);
+    });
+    world.migrate(vm, 1);
+    world.send_rarp(vm);
+    world.hosts[3].resume(world.now);
+    world.wait(3_000);
+    assert!(world.works(&all[0]));
+}

@@ -109,3 +109,14 @@ fn a_late_table_brings_a_connection_of_which_a_gateway_has_seen_only_the_syn() {
     let ack = Packet { kind: Kind::tcp("A", 100, 500), ..syn };
     assert_eq!(world.send(vm, &ack).unwrap().1.from, seen.from);
 }
+
+#[test]
+fn a_host_that_has_lost_its_state_beside_a_dead_gateway_opens_a_flow_of_datagrams() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.gateways[1].is_dead = true;
+    world.restart(0, Disk::Blank);
+    keep_sending(&mut world, vm);
+    let opens = world.connect(vm, SERVER, UDP).is_some();
+    meshgate_testkit::expect_failure("new-udp-waits-beside-a-dead-gateway", || assert!(opens));
+}

@@ -32,16 +32,20 @@ fn what_it_sends_just_after_the_restore_gets_no_translation_from_the_backups_hos
 
 #[test]
 fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
-    let (mut world, vm, all) = talking();
-    let backup = world.cloud.clone();
-    world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1);
-    assert!(world.works(&all[0]));
-    restore(&mut world, &backup);
-    resume(&mut world, vm, 0);
-    meshgate_testkit::expect_failure("restore-erases-the-last-host", || {
-        assert!(world.works(&all[0]))
-    });
+    for keeps_tenant in [false, true] {
+        let (mut world, vm, all) = talking();
+        if keeps_tenant {
+            world.vm(1, "10.0.0.6");
+        }
+        let backup = world.cloud.clone();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1);
+        assert!(world.works(&all[0]));
+        world.wait(10_000);
+        restore(&mut world, &backup);
+        resume(&mut world, vm, 0);
+        assert!(all.iter().all(|it| world.works(it)), "{keeps_tenant}");
+    }
 }
 
 /// The guest sends nothing by itself. Returns how many ARP probes it has been sent.
@@ -263,4 +267,17 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
         }
     }
     assert!(asked > 0);
+}
+
+#[test]
+fn a_guest_whose_old_host_dies_in_a_prepared_move_is_served_before_the_activation() {
+    let (mut world, vm, _) = talking();
+    world.vm(2, "10.0.0.6");
+    let open = world.connect(vm, "10.0.0.6:80", TCP).unwrap();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1);
+    let is_served = world.client_speaks(&open);
+    meshgate_testkit::expect_failure("a-prepared-move-beside-a-silent-host", || assert!(is_served));
 }

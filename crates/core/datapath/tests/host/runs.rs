@@ -667,3 +667,71 @@ fn a_guest_that_returns_by_way_of_a_silent_run_leaves_no_copy_of_its_earlier_tab
     assert!(all.iter().all(|it| world.works(it)));
     assert_eq!(flows(&world), before);
 }
+
+/// A flow has only 16 bits of its run's id.
+#[test]
+fn a_flow_of_an_earlier_visit_stays_over_although_two_runs_share_their_tag() {
+    for twin in [None, Some(1), Some(0)] {
+        let mut world = World::new();
+        world.vm(2, "10.0.0.6");
+        let vm = world.vm(0, "10.0.0.5");
+        let [closed, open] = [(); 2].map(|()| world.connect(vm, "10.0.0.6:80", TCP).unwrap());
+        let first = world.last_process;
+        let go = |world: &mut World, host| {
+            if twin == Some(host) {
+                world.last_process = (first ^ 0x0100_0100) - 1;
+            }
+            world.move_to(vm, host);
+        };
+        go(&mut world, 1);
+        world.close(&closed);
+        world.wait(1_700);
+        go(&mut world, 0);
+        world.edit(|cloud| {
+            let peer = *cloud.runs_on.keys().find(|it| **it != vm).unwrap();
+            cloud.port(peer).port_security = false;
+        });
+        assert!(world.is_dead(&closed) && world.works(&open), "{twin:?}");
+    }
+}
+
+/// Simulator seed 10000000000493.
+#[test]
+fn a_flow_of_an_earlier_visit_leads_no_segment_to_its_peer() {
+    for is_in_flight in [true, false] {
+        let mut world = World::new();
+        let [vm, old, new] =
+            [(0, "10.0.0.5"), (2, "10.0.0.6"), (2, "10.0.0.7")].map(|it| world.vm(it.0, it.1));
+        let syn = world.packet(vm, "10.9.0.1:80", Kind::tcp("S", 99, 0));
+        let call = |world: &mut World, next_hop, first| {
+            world.edit(|cloud| {
+                cloud.port(next_hop).port_security = false;
+                cloud.router(ROUTER).routes.clear();
+                cloud.route(ROUTER, "10.9.0.0/24", &cloud.address(next_hop).to_string());
+            });
+            let syn = Packet { kind: Kind::tcp("S", first, 0), ..syn.clone() };
+            assert_eq!(world.send(vm, &syn).unwrap().0, next_hop.into());
+        };
+        call(&mut world, old, 99);
+        world.move_to(vm, 1);
+        call(&mut world, new, 1 << 20);
+        world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/16", "10.0.0.6"));
+        // The port is pulled before any run on host 0 has named its parent.
+        world.hosts[0].hypervisor.end(vm);
+        world.edit(|cloud| {
+            cloud.bind(vm, 0);
+            cloud.runs_on.insert(vm, 1);
+        });
+        if !is_in_flight {
+            world.migrate(vm, 0);
+        }
+        let segment = Packet { kind: Kind::tcp("A", (1 << 20) + 1, 500), ..syn.clone() };
+        world.inject_at(usize::from(is_in_flight), vm, &segment.bytes());
+        assert_ne!(world.arrival().map(|it| it.0), Some(old.into()), "{is_in_flight}");
+        if is_in_flight {
+            world.migrate(vm, 0);
+        }
+        world.send_rarp(vm);
+        assert_eq!(world.send(vm, &segment).unwrap().0, new.into());
+    }
+}

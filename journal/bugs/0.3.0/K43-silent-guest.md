@@ -1,0 +1,7 @@
+# K43: a silent guest is not found after both hosts lose their state (open)
+
+**Found by** the simulator. Nothing was built this time, because no right answer is possible sooner.
+
+Both hosts have a process for the guest, and neither has a record. In one history the guest runs on the new host and the old copy is paused. In another the migration is under way, or has fallen back.
+A guest that sends nothing and answers no probe leaves the same bytes in both. Delivering to both copies breaks promise 4, and a paused one would read the packet later.
+The wait ends at the guest's first frame or at the activation. `a_silent_guest_that_answers_no_probe_is_found` is expected to fail.
