@@ -12,4 +12,7 @@
 
 **Cost.** One more slot for each such flow, for up to 191 s.
 
+**A bug of that fix,** found by the simulator's seed 3500000000030. A reservation kept its flow's time and could take its slot, so a copy ahead took it for unchanged. The displaced flow came back on the new host, and the live one lost.
+Reservations are now sent in every round: `a_flow_that_is_displaced_during_a_move_does_not_come_back_on_the_new_host`.
+
 **What remains.** After those 191 s the socket's next datagram opens a new flow, from the router's address. Its old public end belongs to another socket, so the only other answer is to shut it out for good. [K37](K37-stream-beside-a-dead-gateway.md) weighs that.
