@@ -22,7 +22,7 @@ use super::{
     access_rules::{self, AccessRule},
     users::fingerprint,
 };
-use crate::gate::Gate;
+use crate::gate::{Gate, Place};
 
 /// How long a revoked token may still be accepted. Every other permission ends within 3 s.
 const CACHE_TIME: Duration = Duration::from_secs(2);
@@ -59,8 +59,8 @@ pub struct Keystone {
     account: Option<Account>,
     own_token: Mutex<Option<String>>,
     cache: Mutex<HashMap<Vec<u8>, Cached>>,
-    /// Requests with one token share one call.
-    tokens: Gate<Vec<u8>>,
+    /// Requests with one token share one call, in each round since its last answer.
+    tokens: Gate<(Vec<u8>, Option<Instant>, u32)>,
     calls: Gate<IpAddr>,
     /// When the latest call that has been answered began.
     answered: watch::Sender<Instant>,
@@ -174,10 +174,7 @@ impl Keystone {
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
-        let _turn = tokio::select! {
-            turn = self.tokens.enter(key.clone()) => turn,
-            _ = timeout(TURN_TIME, self.overtaken()) => None,
-        };
+        let _turn = self.turn(&key).await;
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
@@ -192,6 +189,18 @@ impl Keystone {
         }
         cache.insert(key, (found.clone(), Instant::now() + CACHE_TIME));
         Ok(Some(found))
+    }
+
+    /// Those who give up waiting for one call share the next.
+    async fn turn(&self, key: &[u8]) -> Place {
+        let last_answer = self.cache.lock().get(key).map(|it| it.1);
+        for round in (0..).take_while(|_| self.cached(key).is_none()) {
+            tokio::select! {
+                turn = self.tokens.enter((key.to_vec(), last_answer, round)) => return turn,
+                _ = timeout(TURN_TIME, self.overtaken()) => {}
+            }
+        }
+        None
     }
 
     async fn overtaken(&self) {
