@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use meshgate_neutron::import::{self, Attributes, Batch, Held, Step, without};
 use serde_json::Value;
@@ -36,36 +36,81 @@ pub type Inventory = BTreeMap<String, import::Project>;
 type Steps<'a> = Vec<(&'a str, Step<'a>)>;
 
 #[derive(Default)]
-struct Stage<'a> {
-    steps: Steps<'a>,
-    /// The projects whose own tenants must be written first.
+struct Stages<'a> {
+    /// The project is closed before another's steps can look like edits of it. Its floating IPs let go of others' ports and routers.
+    opening: Steps<'a>,
+    /// Its ports on other projects' networks give up what they no longer have. If one of its public addresses has a new
+    /// holder, or a lender's group turns, all else that it gives up goes now too. QoS policies and address groups that others use come now.
+    leaving: Steps<'a>,
+    /// Its own tenant is written.
+    home: Steps<'a>,
+    /// Its ports join other projects' networks.
+    joining: Steps<'a>,
+    /// Whatever names such ports, or others' groups.
+    naming: Steps<'a>,
+    /// What it no longer has to share is deleted, once every project has let go of it.
+    closing: Steps<'a>,
+}
+
+struct Waiting<'a> {
+    step: Step<'a>,
+    /// The highest [`rank`] of what it and the steps before it put.
+    rank: usize,
+    /// The other projects whose resources it names. Those are all of a lower rank.
     needs: BTreeSet<&'a str>,
 }
 
 #[derive(Default)]
-struct Stages<'a> {
-    /// The project is closed before another's steps can look like edits of it. Its floating IPs let go of others' ports and routers.
-    opening: Stage<'a>,
-    /// Its ports on other projects' networks give up what they no longer have. If one of its public addresses has a new
-    /// holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
-    leaving: Stage<'a>,
-    /// Its own tenant is written.
-    home: Stage<'a>,
-    /// Its ports join other projects' networks.
-    joining: Stage<'a>,
-    /// Whatever names such ports, or others' groups.
-    naming: Stage<'a>,
-    /// What it no longer has to share is deleted, once every project has let go of it.
-    closing: Stage<'a>,
-}
-
-#[derive(Default)]
 struct Plan<'a> {
-    /// The [`home`](Stages::home) stages that are not in a batch yet.
-    waiting: BTreeMap<&'a str, Stage<'a>>,
+    /// What is not in a batch yet of each [`home`](Stages::home) stage.
+    waiting: BTreeMap<&'a str, VecDeque<Waiting<'a>>>,
+    begun: BTreeSet<&'a str>,
     batches: Vec<Batch<'a>>,
     /// Of the last batch.
     bytes: usize,
+}
+
+/// What earlier imports have left that concerns other projects' stages.
+struct Ties<'a> {
+    /// The projects in whose tenants others have resources.
+    holders: BTreeSet<&'a str>,
+    /// The groups that become stateless or stateful, for which all ports must leave them.
+    turning: Vec<Value>,
+    /// Whether any project's ports may be in one of those.
+    lender_turns: bool,
+}
+
+impl<'a> Ties<'a> {
+    fn of(source: &Source, inventory: &'a Inventory, projects: &BTreeSet<&str>) -> Self {
+        let held =
+            || projects.iter().filter_map(|&it| inventory.get(it)).flat_map(|it| &it.resources);
+        let groups = held().filter(|it| it.kind == "security_groups");
+        let was_stateless: HashMap<_, _> = groups.map(|it| (it.id, it.is_stateless)).collect();
+        let turns = |it: &&Resource| {
+            was_stateless
+                .get(&it.id)
+                .is_some_and(|&was| was != (it.attributes.get("stateful") == Some(&false.into())))
+        };
+        let wanted = projects.iter().flat_map(|&it| &source.projects[it].resources);
+        let lenders =
+            projects.iter().filter(|&&it| inventory.get(it).is_some_and(|it| it.is_lender));
+        Self {
+            lender_turns: lenders
+                .flat_map(|&it| &source.projects[it].resources)
+                .any(|it| turns(&it)),
+            holders: held().filter_map(|it| it.holder.as_deref()).collect(),
+            turning: wanted.filter(turns).map(|it| it.id.to_string().into()).collect(),
+        }
+    }
+
+    /// What a port may keep while the groups turn.
+    fn kept_of(&self, port: &Attributes) -> Attributes {
+        let mut kept = only(port, &PORT_IDENTITY);
+        if let Some(Value::Array(groups)) = kept.get_mut("security_groups") {
+            groups.retain(|it| !self.turning.contains(it));
+        }
+        kept
+    }
 }
 
 pub fn import<'a>(
@@ -75,12 +120,13 @@ pub fn import<'a>(
     overwrite: bool,
 ) -> Vec<Batch<'a>> {
     let (mut plan, mut others) = (Plan::default(), <[Vec<_>; 5]>::default());
+    let ties = Ties::of(source, inventory, projects);
     for &project in projects {
         let Stages { opening, leaving, home, joining, naming, closing } =
-            stages(source, project, inventory.get(project), overwrite);
-        plan.waiting.insert(project, home);
+            stages(source, project, inventory.get(project), &ties, overwrite);
+        plan.waiting.insert(project, line_up(source, home));
         for (all, stage) in others.iter_mut().zip([opening, leaving, joining, naming, closing]) {
-            all.push((project, stage.steps));
+            all.push((project, stage));
         }
     }
     let [opening, leaving, after @ ..] = others;
@@ -138,6 +184,7 @@ fn stages<'a>(
     source: &'a Source,
     project: &'a str,
     before: Option<&'a import::Project>,
+    ties: &Ties<'_>,
     overwrite: bool,
 ) -> Stages<'a> {
     let (wanted, held) = (&source.projects[project], before.map(|it| &it.resources[..]));
@@ -149,34 +196,34 @@ fn stages<'a>(
         earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
     for it in linked {
         let stage = if it.leads_abroad { &mut all.opening } else { &mut all.home };
-        stage.steps.push((project, Step::Unlink(it.id)));
+        stage.push((project, Step::Unlink(it.id)));
     }
     let is_lent = |kind: &str| wanted.lends && (QOS.contains(&kind) || kind == ADDRESS_GROUPS);
-    let mut goes_first = false;
+    let mut goes_first = ties.lender_turns;
     for Held { kind, id, holder, public, .. } in earlier {
         let is_kept = |prefix| by_id.get(id).is_some_and(|it| it.public.contains(prefix));
         let has_passed_on = public.iter().any(|it| !is_kept(it) && source.has_passed_on(*id, *it));
         goes_first |= has_passed_on;
         let step = match by_id.get(id) {
             None => Step::Delete(*id),
-            Some(port) if kind == PORTS => Step::Vacate(only(&port.attributes, &PORT_IDENTITY)),
+            Some(port) if kind == PORTS => Step::Vacate(ties.kept_of(&port.attributes)),
             Some(_) if kind == ROUTERS && has_passed_on => Step::ClearGateway(*id),
             // It would hold on to ports that must go.
             Some(_) if kind == TRUNKS => Step::Delete(*id),
             Some(_) => continue,
         };
         match holder {
-            Some(holder) => all.leaving.steps.push((holder, step)),
+            Some(holder) => all.leaving.push((holder, step)),
             None if DELETED_LAST.contains(&&**kind) => last.push(step),
-            None if is_lent(kind) => all.leaving.steps.push((project, step)),
-            None => all.home.steps.push((project, step)),
+            None if is_lent(kind) => all.leaving.push((project, step)),
+            None => all.home.push((project, step)),
         }
     }
     if goes_first {
-        all.leaving.steps.append(&mut all.home.steps);
+        all.leaving.append(&mut all.home);
     }
 
-    all.home.steps.extend(wanted.lends.then_some((project, Step::Lend)));
+    all.home.extend(wanted.lends.then_some((project, Step::Lend)));
     for resource in &wanted.resources {
         let Resource { kind, id, attributes, public } = resource;
         let holder = source.places[id].holder.as_str();
@@ -194,20 +241,18 @@ fn stages<'a>(
         } else {
             &mut all.home
         };
-        attributes.iter().for_each(|(name, value)| find_needs(source, name, value, stage));
-
-        stage.steps.extend(public.iter().map(|&it| (holder, Step::Inherit(it))));
+        stage.extend(public.iter().map(|&it| (holder, Step::Inherit(it))));
         let put = |attributes| Step::Put { kind: Cow::Borrowed(kind), attributes };
         // A route needs its router's interfaces, which need the router.
         if *kind == ROUTERS {
-            stage.steps.push((holder, put(Cow::Owned(without(attributes, "routes")))));
+            stage.push((holder, put(Cow::Owned(without(attributes, "routes")))));
             last.insert(0, put(Cow::Owned(only(attributes, &["id", "name", "routes"]))));
         } else {
-            stage.steps.push((holder, put(Cow::Borrowed(attributes))));
+            stage.push((holder, put(Cow::Borrowed(attributes))));
         }
     }
     for stage in [&mut all.joining, &mut all.naming] {
-        stage.steps.sort_by_key(|&(holder, _)| (holder == project, holder));
+        stage.sort_by_key(|&(holder, _)| (holder == project, holder));
     }
     if held.is_some() || !wanted.quotas.is_empty() {
         last.push(Step::Quotas(Cow::Borrowed(&wanted.quotas)));
@@ -218,22 +263,35 @@ fn stages<'a>(
     let waits = (shares || before.is_some_and(|it| it.is_lender))
         && last.iter().any(|it| matches!(it, Step::Delete(_)));
     let is_staged = waits
-        || [&all.opening, &all.leaving, &all.joining, &all.naming]
-            .iter()
-            .any(|it| !it.steps.is_empty());
+        || ties.holders.contains(project)
+        || [&all.opening, &all.leaving, &all.joining, &all.naming].iter().any(|it| !it.is_empty());
     let first = if is_staged { &mut all.opening } else { &mut all.home };
-    first.steps.insert(0, (project, Step::Begin { overwrite }));
+    first.insert(0, (project, Step::Begin { overwrite }));
     let end = if is_staged { &mut all.closing } else { &mut all.home };
-    end.steps.extend(last.into_iter().map(|step| (project, step)));
+    end.extend(last.into_iter().map(|step| (project, step)));
     all
 }
 
-fn find_needs<'a>(source: &'a Source, name: &str, value: &Value, stage: &mut Stage<'a>) {
+fn line_up<'a>(source: &'a Source, home: Steps<'a>) -> VecDeque<Waiting<'a>> {
+    let mut highest = 0;
+    let describe = |(project, step)| {
+        let mut needs = BTreeSet::new();
+        if let Step::Put { kind, attributes } = &step {
+            highest = rank(kind).max(highest);
+            attributes.iter().for_each(|(name, value)| find_needs(source, name, value, &mut needs));
+            needs.remove(&project);
+        }
+        Waiting { step, rank: highest, needs }
+    };
+    home.into_iter().map(describe).collect()
+}
+
+fn find_needs<'a>(source: &'a Source, name: &str, value: &Value, needs: &mut BTreeSet<&'a str>) {
     match value {
-        Value::Array(all) => all.iter().for_each(|it| find_needs(source, name, it, stage)),
-        Value::Object(all) => all.iter().for_each(|it| find_needs(source, it.0, it.1, stage)),
+        Value::Array(all) => all.iter().for_each(|it| find_needs(source, name, it, needs)),
+        Value::Object(all) => all.iter().for_each(|it| find_needs(source, it.0, it.1, needs)),
         _ if name.ends_with("_id") || name == "security_groups" => {
-            stage.needs.extend(source.place(value).map(|it| it.project.as_str()));
+            needs.extend(source.place(value).map(|it| it.project.as_str()));
         }
         _ => {}
     }
@@ -244,10 +302,25 @@ fn only(attributes: &Attributes, names: &[&str]) -> Attributes {
 }
 
 impl<'a> Plan<'a> {
+    /// Writes a project's own tenant, after all of those that it needs. Only projects that need each other take turns.
     fn begin(&mut self, project: &'a str) {
-        let Some(home) = self.waiting.remove(project) else { return };
-        home.needs.iter().for_each(|other| self.begin(other));
-        self.add(project, home.steps);
+        if self.begun.insert(project) {
+            let steps = self.waiting.get(project).into_iter().flatten();
+            for other in BTreeSet::from_iter(steps.flat_map(|it| &it.needs).copied()) {
+                self.begin(other);
+            }
+            self.advance(project, usize::MAX);
+        }
+    }
+
+    /// Writes a project's own tenant up to its first resource of this rank or a higher one.
+    fn advance(&mut self, project: &'a str, end: usize) {
+        while let Some(Waiting { step, rank, needs }) =
+            self.waiting.get_mut(project).and_then(|it| it.pop_front_if(|it| it.rank < end))
+        {
+            needs.into_iter().for_each(|other| self.advance(other, rank));
+            self.add(project, vec![(project, step)]);
+        }
     }
 
     fn add(&mut self, project: &str, steps: Steps<'a>) {

@@ -18,6 +18,7 @@ use crate::{
 };
 
 /// The routers whose external network had no subnet, and has one now. As in Neutron, they get an address there.
+/// Between an imported router and an imported subnet that is for Neutron to do, and for the next import to bring.
 pub fn waiting_routers<'a>(
     tenant: &Tenant,
     others: impl Fn(TenantId) -> Option<&'a Tenant>,
@@ -25,13 +26,15 @@ pub fn waiting_routers<'a>(
     let has_subnet = |(_, router): &(Id, &Router)| {
         router.ipv6_gateway.is_some_and(|gateway| {
             let owner = others(gateway.network.tenant);
-            owner.is_some_and(|it| it.naming::<Subnet>(gateway.network.id).next().is_some())
+            let mut subnets =
+                owner.into_iter().flat_map(|it| it.naming::<Subnet>(gateway.network.id));
+            subnets.any(|(_, it)| it.common.imported.is_none() || router.common.imported.is_none())
         })
     };
     tenant.find(Key::Unaddressed).filter(has_subnet).map(|it| it.0).collect()
 }
 
-/// The records that release 0.3.0 has left wrong. No write of this release does.
+/// The records that earlier releases have left wrong. No write of this release does.
 pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
     let is_gone = |id| tenant.resource(id).is_none();
     let logs = tenant.all::<Log>().filter(|(_, it)| it.object.port.is_some_and(is_gone));
@@ -45,8 +48,15 @@ pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
         it.subnet.into_iter().chain(it.named_subnet).any(is_gone)
             || it.object.port != lbaas::ports::port_of(tenant, id, it)
     });
-    let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0));
+    let routers = tenant.all::<Router>().filter(|(_, it)| has_former_address(it));
+    let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0)).chain(routers.map(|it| it.0));
     ids.chain(balancers.map(|it| it.0)).chain(members.map(|it| it.0)).collect()
+}
+
+/// Whether release 0.2.0 has changed its address, and left the agents' copy.
+fn has_former_address(router: &Router) -> bool {
+    let own = router.gateway.map(|it| it.address.into());
+    router.object.public_address.is_some_and(|it| Some(it) != own)
 }
 
 /// Whether an import has made a network external for every project, beside the policies that it brought.
@@ -65,6 +75,9 @@ fn names_by_inner_id(tenant: &Tenant, port: &Port, balancer: Id) -> bool {
 /// Mends one of the [`waiting_routers`] or the [`leftovers`].
 pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     match edit.resource(id).cloned() {
+        Some(Resource::Router(router)) if has_former_address(&router) => {
+            gateway::save(edit, id, *router)
+        }
         Some(Resource::Router(router)) if let Some(old) = router.ipv6_gateway => {
             let value = &json!({"network_id": edit.cloud.uuid(old.network), "enable_snat": old.enable_snat});
             gateway::assign(

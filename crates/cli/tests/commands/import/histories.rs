@@ -7,6 +7,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
+/// Among them are projects that need each other, a share that has ended, and an MTU that was changed under a trunk.
+const SEEDS: [u64; 8] = [1, 4, 6, 7, 8, 9, 13, 59];
 const ROUNDS: usize = 12;
 const REQUESTS: usize = 60;
 
@@ -135,7 +137,12 @@ fn send_any(source: &Cloud, random: &mut StdRng, public: &str) -> Option<u16> {
 
 #[test]
 fn after_each_stretch_of_a_random_history_an_import_ends_with_what_neutron_has() {
-    let seed = std::env::var("MESHGATE_SEED").map_or(1, |it| it.parse().unwrap());
+    let seeds = std::env::var("MESHGATE_SEED").map_or(SEEDS.into(), |it| vec![it.parse().unwrap()]);
+    seeds.into_iter().for_each(play);
+}
+
+fn play(seed: u64) {
+    println!("MESHGATE_SEED={seed}");
     let (both, mut random) =
         (Move::out_of(Neutron::serving(r#"{"quotas": []}"#)), StdRng::seed_from_u64(seed));
     let source = Cloud::up("--hosts 1 --gateways 1 --store-replicas 1");
@@ -147,6 +154,15 @@ fn after_each_stretch_of_a_random_history_an_import_ends_with_what_neutron_has()
         let wanted = read_all(&source);
         wanted.iter().for_each(|(path, all)| both.neutron.edit(path, |rows| rows.clone_from(all)));
         println!("import");
+        // An import leaves alone a project of which Neutron has nothing at all, so an emptied one gets a quota.
+        let has_any =
+            |lists: &Lists, project| lists.values().flatten().any(|it| it["project_id"] == project);
+        for project in ["red", "blue"]
+            .into_iter()
+            .filter(|&it| !has_any(&wanted, it) && has_any(&read_all(&both.cloud), it))
+        {
+            both.neutron.edit("quotas", |rows| rows.push(json!({"project_id": project})));
+        }
         both.import("").expect(0, &[]);
         for (path, mut rows) in read_all(&both.cloud) {
             // A project that has lost its default group gets one unasked.

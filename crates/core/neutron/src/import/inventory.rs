@@ -10,7 +10,7 @@ use siphasher::sip::SipHasher13;
 use uuid::Uuid;
 
 use super::put::{collection_of, kind_name};
-use crate::state::{FloatingIp, ImportRecord, Key, Kind, QuotaOverrides};
+use crate::state::{FloatingIp, Group, ImportRecord, Key, Kind, QuotaOverrides};
 use crate::{Cloud, Resource, Tenant};
 
 /// A project that an import has written.
@@ -57,6 +57,9 @@ pub struct Held {
     /// It is a floating IP that leads to another project's network or port.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leads_abroad: bool,
+    /// It is a stateless security group.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stateless: bool,
 }
 
 /// Every project that an import has written.
@@ -80,6 +83,7 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
                 holder,
                 public,
                 leads_abroad,
+                is_stateless: tenant.get(id).is_some_and(|it: &Group| it.is_stateless),
             }));
         });
         let digest = record(&home)?.1.digest.clone();

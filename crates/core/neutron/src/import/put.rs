@@ -167,18 +167,6 @@ fn make_way(
                 edit.put(old, QosPolicy { is_default: false, ..edit.copy(old)? });
             }
         }
-        // Its ports have left it meanwhile. Those that have joined again do so by their own steps.
-        (Kind::Group, Some(group))
-            if flag("stateful") == Some(edit.copy::<Group>(group)?.is_stateless) =>
-        {
-            let own = edit
-                .naming::<Port>(group)
-                .filter(|(_, it)| it.common.imported.is_some() && it.common.project.is_empty());
-            for (id, mut port) in Vec::from_iter(own.map(|(id, it)| (id, it.clone()))) {
-                port.object.groups.retain(|it| *it != group);
-                edit.put(id, port);
-            }
-        }
         _ => {}
     }
     Ok(())

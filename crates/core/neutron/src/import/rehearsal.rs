@@ -7,7 +7,7 @@ use serde_json::Value;
 use uuid::Uuid;
 
 use super::put::{collection_of, read_id};
-use super::{Attributes, Batch, Step, steps};
+use super::{Attributes, Batch, SERVERS, Step, steps};
 use crate::{Edit, Error, http::Result, resources::View, state::Kind};
 
 /// The attributes that a resource can do without. No rule has one: without a condition, it would admit more.
@@ -134,6 +134,10 @@ fn losses(edit: &Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<Vec<(St
         return Ok(super::inventory::limits(edit, false).filter_map(describe).collect());
     }
     let Step::Put { attributes, .. } = step else { return Ok(Vec::new()) };
+    // It is there only to keep its addresses from others, so further automatic ones are no loss.
+    if SERVERS.iter().any(|&it| attributes.get("device_owner").is_some_and(|own| own == it)) {
+        return Ok(Vec::new());
+    }
     let id = edit.imported_id(read_id(attributes)?).ok_or_else(Error::no_such_path)?;
     let of = collection_of(edit, id).ok_or_else(Error::no_such_path)?;
     let shown = of.render(View::of(edit, &steps::caller(batch)), id).unwrap_or_default();

@@ -85,7 +85,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     if changes_role {
         call.caller.require_admin("Setting router:external")?;
         // Now, while it still has the role that its users rely on.
-        require_unused(edit, id, &|_| false)?;
+        vacate(edit, id, call.caller)?;
         network.external = !network.external;
     }
     if network.external && !network.object.up {
@@ -125,7 +125,7 @@ fn assign_mtu(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) ->
 
 /// Makes an unused network external, or ends that.
 pub fn set_external(edit: &mut Edit<'_>, id: Id, external: bool, caller: &Caller) -> Result<()> {
-    require_unused(edit, id, &|_| false)?;
+    vacate(edit, id, caller)?;
 
     let network: Network = edit.copy(id)?;
     if external && !network.object.up {
@@ -170,6 +170,12 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     }
     edit.remove(id);
     Ok(())
+}
+
+/// Fails if a network is in use. The kept ports of Neutron's servers do not count, and go.
+fn vacate(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    super::ports::dismiss_servers(edit, id, None, caller)?;
+    require_unused(edit, id, &|_| false)
 }
 
 fn require_unused(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> bool) -> Result<()> {

@@ -93,3 +93,16 @@ fn a_network_that_an_import_has_opened_to_all_is_closed_again() {
     mend(&mut rig);
     assert_eq!((rig.get("c", &path), tenant(&mut rig, "b").get(id)), (json!([]), Some(sound)));
 }
+
+#[test]
+fn a_router_forgets_the_address_that_an_older_release_has_taken_from_it() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    rig.routed_network("a");
+    let before = tenant(&mut rig, "a");
+    let (id, sound) = before.all::<meshgate_neutron::state::Router>().next().unwrap();
+    let mut stale = sound.clone();
+    stale.object.public_address = Some([198, 18, 0, 200].into());
+    damage(&mut rig, "a", vec![(id, Some(stale.into()))]);
+    mend(&mut rig);
+    assert_eq!(tenant(&mut rig, "a").get(id), Some(sound));
+}

@@ -12,7 +12,8 @@ use crate::{
 /// Fails if some project needs the policy `old`, which this write has deleted or given another target.
 pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
     let Policy { resource, access, ref target, .. } = *old;
-    if edit.grants(resource, access, EVERYONE) {
+    // Neutron has ended that share already. Whoever still uses the resource there got it from an admin.
+    if edit.is_import || edit.grants(resource, access, EVERYONE) {
         return Ok(());
     }
     let uuid = edit.uuid(resource);

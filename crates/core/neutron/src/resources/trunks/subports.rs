@@ -109,7 +109,7 @@ pub fn add(edit: &mut Edit<'_>, id: Id, caller: &Caller, wishes: &[Wish<'_>]) ->
 }
 
 /// Returns the VLAN of a port that may become a subport of `parent`.
-fn check(tenant: &Tenant, (id, parent): (Id, Id), vlan: Option<Vlan>) -> Result<u16> {
+fn check(tenant: &Edit<'_>, (id, parent): (Id, Id), vlan: Option<Vlan>) -> Result<u16> {
     let with_network = |id| {
         let found = tenant
             .get::<Port>(id)
@@ -127,7 +127,8 @@ fn check(tenant: &Tenant, (id, parent): (Id, Id), vlan: Option<Vlan>) -> Result<
         return Err(Error::conflict("PortInUse", message));
     }
     let [mtu, most] = [network, parents].map(|it| it.small_mtu.unwrap_or(it.object.mtu));
-    if mtu > most {
+    // Either MTU may have been changed in Neutron since the subport joined.
+    if mtu > most && !tenant.is_import {
         let message =
             format!("MTU {mtu} of subport {uuid} cannot be greater than MTU {most} of its trunk.");
         return Err(Error::conflict("SubPortMtuGreaterThanTrunkPortMtu", message));
