@@ -1,9 +1,11 @@
-# R15: active on a network that is down (open)
+# R15: active on a network that is down
 
-**Found by** an outside test of the connectors. [The known issues](../../../docs/known-issues.md#active-on-a-network-that-is-down) say how it shows.
+**Found by** an outside test of the connectors.
 
 **Cause,** by reading. A port's status does not look at its network's.
 
-**Fix.** None has been tried yet.
+**How it showed.** A port read `ACTIVE`, and passed nothing.
 
-**Test.** The case R15, which is expected to fail.
+**Fix.** `ports::status` reads the network too. Trunks and load balancers' members now go by that one function. Nova still gets its plug, so a VM can be started on such a network.
+
+**Test.** The case R15.

@@ -93,6 +93,11 @@ pub trait Cloud {
     /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
 
+    /// Whether this agent may be at a relay that this server does not hear.
+    fn is_out_of_sight(&self, _agent: HostId) -> bool {
+        false
+    }
+
     /// What the hosts say of a port's prepared move.
     fn whereabouts(&self, _id: ObjectRef, _port: &Port) -> Whereabouts {
         Whereabouts::Unknown

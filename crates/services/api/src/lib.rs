@@ -103,7 +103,7 @@ pub async fn serve(
         store,
         seen,
         args.limits.settings(credentials.authority()),
-        !args.relays.is_empty(),
+        args.relays.len(),
         metrics,
         health,
         &mut tasks,

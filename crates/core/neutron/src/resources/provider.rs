@@ -137,6 +137,11 @@ pub fn require_on_host(edit: &Edit<'_>, network: Id, name: &str, host: HostId) -
         Some(_) => format!(
             "Host {name} lacks the physical network {wanted}. Start its agent with --physical-network {wanted}=DEVICE."
         ),
+        None if edit.cloud.is_out_of_sight(host) => {
+            return Err(Error::unavailable(format!(
+                "This server does not hear the relay of {name}. Try again."
+            )));
+        }
         None => format!(
             "Host {name} is not connected, so it cannot say whether it has the physical network {wanted}."
         ),

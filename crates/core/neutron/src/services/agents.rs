@@ -105,7 +105,7 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
             HostRole::Host => "Meshgate host agent",
             HostRole::Gateway => "Meshgate gateway agent",
         },
-        "alive": agent.is_connected,
+        "alive": Some(agent.is_connected).filter(|&it| it || !asked.cloud.is_out_of_sight(agent.id)),
         "availability_zone": ZONE,
         "binary": "meshgate-agent",
         "configurations": {"tunneling_ip": agent.host.tunnel.ip(), "tunnel_port": agent.host.tunnel.port(), "bridge_mappings": mappings},

@@ -36,7 +36,17 @@ fn rows(asked: Asked<'_>) -> Vec<(ObjectRef, Value)> {
     let agents = asked.cloud.agents();
     let row = |(place, resource, role)| {
         let is_up = agents.iter().any(|agent| agent.host.role == role && agent.is_connected);
-        let state = if is_up { "available" } else { "unavailable" };
+        let state = match is_up {
+            true => "available",
+            false
+                if agents
+                    .iter()
+                    .any(|it| it.host.role == role && asked.cloud.is_out_of_sight(it.id)) =>
+            {
+                "unknown"
+            }
+            false => "unavailable",
+        };
         let shown = json!({"name": ZONE, "resource": resource, "state": state});
         (ObjectRef { tenant: TenantId::FLEET, id: Id(place) }, shown)
     };

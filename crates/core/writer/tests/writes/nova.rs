@@ -458,8 +458,40 @@ fn a_server_that_hears_no_relay_calls_no_running_vm_down() {
     let mut vm = Vm::running();
     vm.rig.servers[0].cache.on_link_lost(0);
     vm.rig.pass(20_000);
+    assert_eq!(vm.rig.get("admin", &vm.path)["status"], "N/A");
+    assert_eq!(vm.rig.get("admin", "agents?alive=false"), json!([]));
+}
+
+#[test]
+fn a_server_that_hears_only_another_relay_calls_no_running_vm_down() {
+    let mut vm = Vm::running();
+    vm.rig.servers[0].cache.on_progress(1, &Progress::default(), vm.rig.now);
+    vm.rig.servers[0].cache.on_link_lost(0);
+    vm.rig.pass(20_000);
+    assert_eq!(vm.rig.get("admin", &vm.path)["status"], "N/A");
+}
+
+#[test]
+fn a_server_that_hears_only_another_relay_calls_off_no_move() {
+    let mut vm = Vm::moved();
+    vm.rig.servers[0].cache.on_progress(1, &Progress::default(), vm.rig.now);
+    vm.rig.servers[0].cache.on_link_lost(0);
+    vm.rig.pass(20_000);
+    vm.edit(json!({"binding:host_id": "host-0"}));
+    assert!(vm.record().object.prepared.is_some());
+}
+
+#[test]
+fn a_host_that_leaves_for_a_relay_which_the_server_misses_is_not_called_down() {
+    let mut vm = Vm::running();
+    vm.rig.servers[0].cache.expect_relays(2);
+    let presence = vec![(vm.rig.agent("host-0"), false)];
+    vm.progress(Progress { presence, ..Progress::default() });
+    vm.rig.pass(20_000);
     let status = vm.rig.get("admin", &vm.path)["status"].take();
-    meshgate_testkit::expect_failure("an-api-server-without-relays", || assert_ne!(status, "DOWN"));
+    meshgate_testkit::expect_failure("an-api-server-that-misses-one-relay", || {
+        assert_ne!(status, "DOWN")
+    });
 }
 
 /// Each server sends each plug, so one that has fallen behind must not send it late.

@@ -62,14 +62,14 @@ struct Follower {
 /// then not scattered among what requests allocate and free. And no commit waits behind a request.
 pub async fn run(
     engine: Arc<Engine>,
-    has_relays: bool,
+    relays: usize,
     seen: watch::Sender<Seen>,
     events: mpsc::Receiver<Event>,
     publisher: watch::Sender<Published>,
     health: Health,
 ) -> anyhow::Result<()> {
     let feed = engine.store.follow_as_witness(seen.borrow().revision);
-    let following = follow(engine, feed, has_relays, seen, events, publisher, health);
+    let following = follow(engine, feed, relays, seen, events, publisher, health);
     let (mut end, ended) = oneshot::channel();
     thread::Builder::new().name("follower".into()).spawn(move || {
         let until_dropped = async {
@@ -85,7 +85,7 @@ pub async fn run(
 async fn follow(
     engine: Arc<Engine>,
     mut feed: mpsc::Receiver<Feed>,
-    has_relays: bool,
+    relays: usize,
     seen: watch::Sender<Seen>,
     mut events: mpsc::Receiver<Event>,
     publisher: watch::Sender<Published>,
@@ -103,6 +103,7 @@ async fn follow(
         health,
         upkeep: JoinSet::new(),
     };
+    follower.cache.expect_relays(relays);
     loop {
         tokio::select! {
             item = feed.recv() => follower.on_feed(item.context("the store's feed has ended")?)?,
@@ -110,7 +111,7 @@ async fn follow(
             _ = ticks.tick() => follower.tick(),
             _ = rounds.tick() => follower.keep_up(),
         }
-        let is_heard = || !has_relays || follower.cache.has_heard_witnesses(follower.engine.now());
+        let is_heard = || relays == 0 || follower.cache.has_heard_witnesses(follower.engine.now());
         follower.is_open = follower.is_open || follower.engine.is_loaded() && is_heard();
         if follower.is_open {
             publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));

@@ -90,7 +90,7 @@ impl Engine {
         store: Store,
         seen: watch::Sender<Seen>,
         settings: Settings,
-        has_relays: bool,
+        relays: usize,
         metrics: Metrics,
         health: Health,
         tasks: &mut JoinSet<anyhow::Result<()>>,
@@ -111,7 +111,7 @@ impl Engine {
             outbox,
             started,
         });
-        tasks.spawn(follower::run(engine.clone(), has_relays, seen, inbox, publisher, health));
+        tasks.spawn(follower::run(engine.clone(), relays, seen, inbox, publisher, health));
         engine
     }
 
@@ -274,7 +274,7 @@ mod tests {
 
     fn engine_of(store: Store, tasks: &mut JoinSet<anyhow::Result<()>>) -> Arc<Engine> {
         let (metrics, seen) = (Metrics::new(&mut Default::default()), watch::Sender::default());
-        Engine::start(store, seen, Settings::default(), true, metrics, Health::default(), tasks)
+        Engine::start(store, seen, Settings::default(), 1, metrics, Health::default(), tasks)
     }
 
     fn store_at(address: String) -> StoreArgs {

@@ -85,15 +85,13 @@ pub fn of_member(view: View<'_>, member: &model::Member) -> &'static str {
 }
 
 fn health(view: View<'_>, member: &model::Member) -> &'static str {
-    // A host that has died cannot report that, but its ports are no longer active.
-    let is_active = |id| {
-        view.tenant
-            .get::<Port>(id)
-            .is_some_and(|it| view.cloud.is_active(view.tenant.object_ref(id), it))
-    };
+    // A host that has died cannot report that, but its ports are down.
+    let status_of =
+        |id| Some(crate::resources::ports::status(view, id, view.tenant.get::<Port>(id)?));
     match member.is_healthy {
-        _ if !member.port.is_some_and(is_active) => ERROR,
+        _ if member.port.and_then(status_of).is_none_or(|it| it == "DOWN") => ERROR,
         Some(false) => ERROR,
+        _ if member.port.and_then(status_of) == Some(crate::resources::ports::UNKNOWN) => OFFLINE,
         Some(true) if member.weight == 0 => "DRAINING",
         Some(true) => ONLINE,
         None => OFFLINE,

@@ -276,10 +276,19 @@ pub fn dismiss_servers(
     Ok(())
 }
 
+/// Neutron's word for a port whose status does not apply. It has no other for one that is unknown.
+pub const UNKNOWN: &str = "N/A";
+
 pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
-    let live =
-        || port.object.binding.is_some() && view.cloud.is_active(view.tenant.object_ref(id), port);
-    if port.object.up && (port.object.router.is_some() || live()) { "ACTIVE" } else { "DOWN" }
+    let network = view.tenant.get::<crate::state::Network>(port.object.network);
+    match () {
+        () if !port.object.up || network.is_some_and(|it| !it.object.up) => "DOWN",
+        () if port.object.router.is_some() => "ACTIVE",
+        () if port.object.binding.is_none() => "DOWN",
+        () if view.cloud.is_active(view.tenant.object_ref(id), port) => "ACTIVE",
+        () if port.object.placed_on().any(|it| view.cloud.is_out_of_sight(it)) => UNKNOWN,
+        () => "DOWN",
+    }
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {

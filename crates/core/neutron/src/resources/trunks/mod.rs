@@ -170,13 +170,13 @@ pub fn show_details(tenant: &Tenant, port: &Port) -> Option<Value> {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let (tenant, trunk) = (view.tenant, view.tenant.get::<Trunk>(id)?);
-    let is_active = |id| tenant.get(id).is_some_and(|it| ports::status(view, id, it) == "ACTIVE");
-    let is_awaited =
-        |&id: &Id| tenant.get(id).is_some_and(|it: &Port| it.object.up) && !is_active(id);
-    let status = match is_active(trunk.parent) {
-        false => "DOWN",
-        true if trunk.subports.iter().any(is_awaited) => "BUILD",
-        true => "ACTIVE",
+    let status_of = |id| tenant.get(id).map_or("DOWN", |it| ports::status(view, id, it));
+    let is_awaited = |&id: &Id| {
+        tenant.get(id).is_some_and(|it: &Port| it.object.up) && status_of(id) != "ACTIVE"
+    };
+    let status = match status_of(trunk.parent) {
+        "ACTIVE" if trunk.subports.iter().any(is_awaited) => "BUILD",
+        of_parent => of_parent,
     };
     Some(json!({
         "admin_state_up": !trunk.is_disabled,
