@@ -21,6 +21,7 @@ type File = Arc<[AtomicU64]>;
 
 /// Room for 64 claims to virtual IPs.
 const CLAIM_BYTES: usize = 3 << 10;
+const BOUNDS_BYTES: usize = 64 << 10;
 
 /// A host's connection state. Clones share it.
 #[derive(Clone)]
@@ -31,20 +32,29 @@ pub struct HostFiles {
     pub guard: File,
     /// Its claims to virtual IPs.
     pub claims: File,
+    /// What other members may hold of listeners' limits.
+    pub bounds: File,
 }
 
 impl HostFiles {
     /// Empty files of these sizes.
     pub fn new(table_bytes: usize, guard_bytes: usize) -> Self {
         let [table, guard] = [table_bytes, guard_bytes].map(FlowMemory::heap_words);
-        Self { table, guard, claims: FlowMemory::heap_words(CLAIM_BYTES) }
+        Self {
+            table,
+            guard,
+            bounds: FlowMemory::heap_words(BOUNDS_BYTES),
+            claims: FlowMemory::heap_words(CLAIM_BYTES),
+        }
     }
 
     /// Starts a host on them. It has no config yet.
     pub fn start(&self, settings: Settings, peers: Peers, now: Duration) -> Host {
         let memory =
             FlowMemory { table: Heap(self.table.clone()), guard: Heap(self.guard.clone()) };
-        Host::new(settings, memory, peers, now).with_claims(Heap(self.claims.clone()))
+        Host::new(settings, memory, peers, now)
+            .with_claims(Heap(self.claims.clone()))
+            .with_bounds(Heap(self.bounds.clone()))
     }
 
     /// The table as it is now.
@@ -57,10 +67,11 @@ impl HostFiles {
         overwrite(&self.table, words);
     }
 
-    /// Empties the rollback guard and the claims, as a reboot does.
+    /// Empties the rollback guard, the claims and the bounds, as a reboot does.
     pub fn lose_guard(&self) {
         overwrite(&self.guard, &[]);
         overwrite(&self.claims, &[]);
+        overwrite(&self.bounds, &[]);
     }
 }
 

@@ -8,7 +8,11 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{Id, Version};
 
+use super::saved_bounds::{SavedBounds, Series};
 use crate::time::Time;
+
+/// The even share is saved in place of this member, which no pool has.
+const EVEN: Id = Id::SECRET;
 
 #[derive(Debug, Default)]
 pub struct Bounds {
@@ -20,9 +24,37 @@ pub struct Bounds {
     even: u32,
     /// The members that have asked by a newer config than this host's, with its version.
     strangers: BTreeMap<Id, Version>,
+    series: Option<Series>,
 }
 
 impl Bounds {
+    /// Takes over what an earlier process has saved of those members, unless that is done.
+    pub fn load(
+        &mut self,
+        saved: &SavedBounds,
+        series: impl FnOnce() -> Series,
+        members: impl Iterator<Item = Id>,
+    ) {
+        if self.series.is_some() {
+            return;
+        }
+        let series = *self.series.insert(series());
+        if let Some(even) = saved.read(series, EVEN) {
+            self.even = even;
+            self.heard
+                .extend(members.filter_map(|id| Some((id, (saved.read(series, id)?, Time::ZERO)))));
+        }
+    }
+
+    /// Call it before any answer or verdict relies on what was heard of those members.
+    pub fn save(&self, saved: &SavedBounds, members: impl IntoIterator<Item = Id>) {
+        let Some(series) = self.series else { return };
+        saved.write(series, EVEN, self.even);
+        for member in members {
+            self.of(member).into_iter().for_each(|it| saved.write(series, member, it));
+        }
+    }
+
     pub fn note_complete_after(&mut self, member: Id) {
         self.complete_after.get_or_insert(member);
     }

@@ -2,7 +2,7 @@
 //!
 //! Each member holds a *share* of the limit, and its host opens connections within that without asking. To get more
 //! it *counts*: it first raises its own claim, and then asks every other member what that holds. So of two members
-//! that count at once, at least one sees the other's claim. Nothing is saved, since a share that is lost is none.
+//! that count at once, at least one sees the other's claim. No share is saved, since one that is lost is none.
 //! A silent member keeps what it [may hold](super::bounds).
 
 use std::{
@@ -12,9 +12,9 @@ use std::{
 
 use meshgate_model::{Generation, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
-use super::{Event, bounds::Bounds};
+use super::{Event, bounds::Bounds, saved_bounds::SavedBounds};
 use crate::{
-    DropReason, Sink,
+    DropReason, Host, PersistentMemory, Sink,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
     conntrack::{Flow, NatKind},
     host::{
@@ -59,13 +59,18 @@ struct Share {
     has_counted: bool,
     ask_last_at: Time,
     bounds: Bounds,
-    /// The silent members of the last count that have none.
+    /// The members that the last count has passed over, and that have not answered since. The next does not wait for them.
+    silent: BTreeSet<Id>,
+    /// Those of them that have no bound.
     unknown: Vec<Id>,
 }
 
 #[derive(Debug, Default)]
 struct Count {
     call: RollCall<()>,
+    /// The members that were silent at its start.
+    skipped: BTreeSet<Id>,
+    has_asked_skipped: bool,
     nonce: u64,
     started: Time,
     claim: u32,
@@ -82,6 +87,7 @@ pub struct Limits {
     budgets: BTreeMap<TenantId, TokenBucket>,
     /// These count before any connection comes, so as to have their bounds when a host falls silent.
     uncounted: BTreeSet<Holder>,
+    saved: SavedBounds,
 }
 
 impl Limits {
@@ -102,6 +108,24 @@ impl Limits {
         share
     }
 
+    /// The same, with the bounds that were saved of it.
+    fn load_share(
+        &mut self,
+        holder: Holder,
+        generation: Generation,
+        (service, version): (Service, Version),
+    ) {
+        self.share_under(holder, generation);
+        let series = || self.saved.series(holder, generation, version);
+        let bounds = &mut self.shares.entry(holder).or_default().bounds;
+        bounds.load(&self.saved, series, service.pool.members_after(Id(0)));
+    }
+
+    fn remove_share(&mut self, holder: Holder, version: Version) {
+        self.shares.remove(&holder);
+        self.saved.end_series(holder, version);
+    }
+
     pub(super) fn len(&self) -> usize {
         self.shares.len() + self.budgets.len()
     }
@@ -115,11 +139,10 @@ impl Limits {
 impl Share {
     fn end_count(&mut self, (service, version): (Service, Version), open: u32, now: Time) {
         let Some(count) = self.count.take() else { return };
-        let (limit, even, silent) = (
-            service.listener.connection_limit.unwrap_or_default(),
-            even_share(service),
-            count.call.passed_over(),
-        );
+        let (limit, even) =
+            (service.listener.connection_limit.unwrap_or_default(), even_share(service));
+        self.silent.extend(count.call.passed_over());
+        let silent = Vec::from_iter(count.skipped.iter().chain(count.call.passed_over()).copied());
         self.bounds.note_even_share(even, silent.is_empty());
         self.bounds.note_complete_after(service.pool.newest_member());
         let strangers = self.bounds.follow_pool(version, |id| service.pool.member(id).is_some());
@@ -185,6 +208,15 @@ pub fn check_return(
     check(host, (local.id(), service, member), host.now, effects)
 }
 
+impl Host {
+    /// Lends it [`BOUNDS_BYTES`](crate::BOUNDS_BYTES) of memory that outlives the process, and is all zeroes after a reboot.
+    #[must_use]
+    pub fn with_bounds(mut self, words: PersistentMemory) -> Self {
+        self.executor.listeners.limits.saved = SavedBounds(Some(words));
+        self
+    }
+}
+
 impl Executor {
     /// Follows an object that an update has written: a listener, a member or a member's port.
     pub(super) fn update_limits(
@@ -192,8 +224,8 @@ impl Executor {
         written @ ObjectRef { tenant, id }: ObjectRef,
     ) -> Option<()> {
         self.listeners.limits.forget(written);
-        let balancers =
-            self.config.tenant(tenant)?.balancers.as_ref().filter(|it| it.has_limits())?;
+        let config = self.config.tenant(tenant)?;
+        let balancers = config.balancers.as_ref().filter(|it| it.has_limits())?;
         let (limits, has_limit) =
             (&mut self.listeners.limits, |it: &Service| it.listener.connection_limit.is_some());
         if let Some(service) = balancers.listener(id).filter(has_limit) {
@@ -228,7 +260,7 @@ impl Executor {
                 let holder = (ObjectRef { tenant, id: service.listener_id }, id);
                 // Nobody asks a member that is down, so the others take its share.
                 if service.member(id).is_none() {
-                    limits.shares.remove(&holder);
+                    limits.remove_share(holder, config.version);
                 }
                 limits.uncounted.insert(holder);
             }
@@ -271,7 +303,12 @@ impl Executor {
         let (generation, members) = (local.ownership().holds, service.pool.len());
         // Half of an even share leaves room for members that need more, and those double theirs.
         let claim = open.saturating_add((even_share(service) / 2).max(open).max(is_awaited.into()));
-        self.listeners.limits.share_under(holder, generation);
+        let Some(config) = self.config.tenant(listener.tenant) else { return };
+        let Some(service) = config.balancers.as_ref().and_then(|it| it.listener(listener.id))
+        else {
+            return;
+        };
+        self.listeners.limits.load_share(holder, generation, (service, config.version));
         let Limits { shares, budgets, .. } = &mut self.listeners.limits;
         let share = shares.entry(holder).or_default();
         let (budget, clock) =
@@ -281,8 +318,10 @@ impl Executor {
             && budget.take(members - 1, QUESTIONS_PER_S, QUESTIONS_PER_S, clock)
         {
             let nonce = self.nonces.draw();
+            share.silent.retain(|&id| service.member(id).is_some());
+            let skipped = share.silent.clone();
             share.count =
-                Some(Count { nonce, started: now, claim, is_awaited, ..Count::default() });
+                Some(Count { skipped, nonce, started: now, claim, is_awaited, ..Count::default() });
         }
         if !share.has_counted || !share.unknown.is_empty() {
             self.ask_last_host(holder, sink);
@@ -350,11 +389,16 @@ impl Executor {
             let open = self.view().open_connections(tenant, service, from);
             let share = self.listeners.limits.shares.get_mut(&holder)?;
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
-            let other_after = |id| service.pool.members_after(id).find(|&it| it != from);
-            let (due, nonce) = (count.call.poll(other_after, now), count.nonce);
+            let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
+            let other_after = |id| service.pool.members_after(id).find(is_awaited);
+            let (mut due, nonce) = (count.call.poll(other_after, now), count.nonce);
+            if !std::mem::replace(&mut count.has_asked_skipped, true) {
+                due.extend(count.skipped.iter().map(|&id| (id, ())));
+            }
             let (claim, unknown) = (Some(count.claim.max(share.allowed)), share.unknown.clone());
             if count.call.is_over() {
                 share.end_count((service, config.version), open, now);
+                share.bounds.save(&self.listeners.limits.saved, service.pool.members_after(Id(0)));
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
                 self.queues.retry_waiting_for(Wait::Member(tenant));
@@ -397,21 +441,35 @@ impl Executor {
         if question.from == question.to {
             return self.left_bounds(holder, question);
         }
-        let Some((service, local)) = host.holder(holder) else {
-            self.listeners.limits.shares.remove(&holder);
+        let config = self.config.tenant(tenant)?;
+        let Some((_, local)) = host.holder(holder) else {
+            self.listeners.limits.remove_share(holder, config.version);
             return Some(HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
         };
         if local.phase() == Phase::Importing {
             return None;
         }
+        let service = config.balancers.as_ref()?.listener(question.listener)?;
         let open = host.open_connections(tenant, service, question.to);
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
-        let share = self.listeners.limits.share_under(holder, generation);
+        self.listeners.limits.load_share(holder, generation, (service, config.version));
+        let Limits { shares, uncounted, saved, .. } = &mut self.listeners.limits;
+        let share = shares.get_mut(&holder)?;
+        share.silent.remove(&question.from);
         share.bounds.note_even_share(even, false);
         // An earlier question may have been overtaken.
         let since = self.now.saturating_sub(ASK_GAP);
-        share.bounds.hear(question.from, question.claim.unwrap_or(u32::MAX), since, self.now);
+        // Release 0.3.0 does not say what it claims, but takes no more than its limit. It does answer a count.
+        let claim = question.claim.unwrap_or_else(|| {
+            share.has_counted = false;
+            uncounted.insert(holder);
+            self.monitors.retry_at(tenant, self.now + ASK_GAP);
+            let limit = service.listener.connection_limit.filter(|_| version == config.version);
+            limit.unwrap_or(u32::MAX).max(share.bounds.of(question.from).unwrap_or(0))
+        });
+        share.bounds.hear(question.from, claim, since, self.now);
+        share.bounds.save(saved, [question.from]);
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
         }
@@ -449,6 +507,7 @@ impl Executor {
             }
             return None;
         }
+        share.silent.remove(&question.to);
         let count = share.count.as_mut()?;
         (count.nonce == question.nonce && count.call.hear(question.to, ())).then(|| {
             (count.open, count.held) =

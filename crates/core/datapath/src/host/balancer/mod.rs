@@ -5,6 +5,7 @@ mod datagrams;
 mod limits;
 mod monitors;
 mod probes;
+mod saved_bounds;
 mod trace;
 mod traffic;
 
@@ -19,6 +20,7 @@ use meshgate_wire::{
 };
 pub use monitors::Monitors;
 pub use probes::keepalive;
+pub use saved_bounds::BOUNDS_BYTES;
 pub use traffic::Listeners;
 
 use super::{

@@ -144,6 +144,45 @@ fn a_limit_below_the_number_of_members_leaves_room_beside_a_dead_host() {
 }
 
 #[test]
+fn the_only_other_member_keeps_its_room_through_restarts_beside_a_dead_host() {
+    let mut site = with_dead_host(2, 1_000);
+    for _ in 0..2 {
+        site.world.restart(1, Disk::Kept);
+        assert_eq!(site.syns(20), 40);
+    }
+}
+
+#[test]
+fn a_member_that_was_down_goes_by_nothing_that_it_saved_before() {
+    let mut site = Site::new(false, 2);
+    site.limit(Some(20));
+    site.wait(1_000);
+    site.edit_member(1, |it| it.up = false);
+    assert_eq!(site.syns(10), 20);
+    site.world.hosts[0].kill();
+    site.edit_member(0, |it| it.weight = 0);
+    site.edit_member(1, |it| it.up = true);
+    assert_eq!(site.syns(5), 0);
+    site.world.restart(1, Disk::Kept);
+    assert_eq!(site.syns(5), 0);
+}
+
+#[test]
+fn the_last_room_beside_a_dead_host_changes_members_without_a_wait_for_that() {
+    let mut site = Site::new(false, 3);
+    site.limit(Some(2));
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    assert_eq!(site.syns(5), 1);
+    site.world.wait(35_000);
+    for _ in 0..20 {
+        let connection = site.world.connect(site.client, VIP, TCP).unwrap();
+        site.world.close(&connection);
+        site.wait(300);
+    }
+}
+
+#[test]
 fn a_host_that_has_yet_to_hear_of_a_member_leaves_it_its_share() {
     let mut site = Site::new(false, 1);
     site.limit(Some(20));

@@ -79,6 +79,7 @@ impl HostShell {
         }
         let host = Host::new(settings, memory, folders.peers()?, clock::now())
             .with_claims(folders.claims()?)
+            .with_bounds(folders.bounds()?)
             .with_meters(folders.meters()?);
         Ok(Self {
             host,
