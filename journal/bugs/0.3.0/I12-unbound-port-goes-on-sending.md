@@ -7,4 +7,6 @@
 - **Test:** `a_port_that_has_lost_its_binding_reaches_nobody`.
 - **Cost:** after a port is unbound, the packets of hosts that have yet to hear of it are checked twice.
 
-A subport that goes to another trunk on the same stale host cannot be told from a move that was rolled back, and still passes under its present rules.
+A subport that went to another trunk on the same stale host at first still passed from the old one: to other hosts, its new binding looked like a move that was rolled back.
+Only the port's history tells them apart, and they are not sent that. So the relay now leaves them the generation of such a binding, and they refuse a stale sender's earlier ones. The same test shows it.
+So a port that is unbound and bound again on a host without relays stays cut off until that has caught up.

@@ -61,7 +61,7 @@ impl Port {
 
     /// Leaves what every host of its tenant is sent.
     pub fn strip_detail(&mut self) {
-        self.guest = self.project().guest();
+        (self.guest, self.rebound) = (self.project().guest(), self.rebound_in_place());
         self.detail = self.lent_addresses().map(|it| {
             let (floating, forwards) = (it.floating.clone(), it.forwards.clone());
             PortDetail { floating, forwards, ..PortDetail::default() }.into()

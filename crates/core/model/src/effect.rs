@@ -37,6 +37,7 @@ impl Effect {
                     dns: named.dns.clone(),
                     binding: new.binding,
                     prepared: new.prepared,
+                    rebound: new.rebound,
                     detail: new.detail.clone(),
                     ..old.clone()
                 } != *new
@@ -117,6 +118,7 @@ impl Object {
                     dns: _,
                     // Generations and claims cover these.
                     prepared: _,
+                    rebound: _,
                     detail: _,
                     claims: _,
                     unknown: _,

@@ -32,7 +32,7 @@ pub(super) fn check(
     let Some(policy) = config.policy_for_stale(port, owner.id, header.version) else {
         return Ok(());
     };
-    if policy.sender.binding.is_none() {
+    if !policy.sender.is_still_bound(header.source.generation) {
         return Err(DropReason::UnknownSource);
     }
     if private.is_some_and(|it| !policy.sender.may_have(*it.ip())) {

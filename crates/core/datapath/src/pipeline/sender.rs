@@ -8,7 +8,7 @@ use meshgate_wire::{
     tunnel::BetweenHosts,
 };
 
-use super::{CtState, View, acl::Firewall, conntrack, route};
+use super::{CtState, Heard, Lag, View, acl::Firewall, conntrack, route};
 use crate::{
     DropReason,
     conntrack::{Flow, Side},
@@ -44,7 +44,7 @@ impl View<'_> {
     /// For a packet of the port `source` that [`ingress`](Self::ingress) has passed.
     pub(super) fn check_sender(
         &self,
-        (source, marks): (Id, Option<BetweenHosts>),
+        Heard { source, marks, lag, .. }: Heard,
         (link, meta): (Ethernet, &PacketMeta),
         ct_state: &CtState,
     ) -> Result<(), DropReason> {
@@ -53,6 +53,15 @@ impl View<'_> {
         let firewall = sender.at(meta.key.source)?;
         // A later fragment is of no use without its first.
         if !sender.port.has_port_security() || meta.transport == Transport::LaterFragment {
+            return Ok(());
+        }
+        // Its host lacks only ports, which matter only to a rule with a remote group.
+        // So an older release's unmarked answers pass.
+        if lag == Lag::Behind
+            && marks.is_none()
+            && !self.port.is_stateful()
+            && !self.tenant.rules.names_group(sender.port.groups(), Direction::Egress)
+        {
             return Ok(());
         }
         let lone = self.lone_flow((Side::Peer, source), meta, ct_state);

@@ -1,6 +1,7 @@
 //! A host has missed a change that took something from its own port, or from nobody that it talks to.
 
 use meshgate_model::{FixedIp, Id, Object, Rule};
+use meshgate_wire::tunnel::{Header, Marks};
 
 use crate::{stale_routes::behind_its_back, world::*};
 
@@ -27,15 +28,15 @@ fn a_stale_servers_answers_need_only_its_ingress_rule_whatever_its_client_is() {
 
 #[test]
 fn a_port_that_has_lost_its_binding_reaches_nobody() {
-    for is_bound_elsewhere in [false, true] {
+    for next_host in [None, Some(2), Some(0)] {
         let mut world = World::new();
         let ghost = world.vm(0, "10.0.0.5");
         world.vm(1, "10.0.0.6");
         let open = ["10.0.0.6:7", SERVER].map(|to| world.connect(ghost, to, TCP).unwrap());
         behind_its_back(&mut world, |cloud| cloud.port(ghost).binding = None);
-        if is_bound_elsewhere {
+        if let Some(host) = next_host {
             world.edit(|cloud| {
-                cloud.bind(ghost, 2);
+                cloud.bind(ghost, host);
                 cloud.runs_on.insert(ghost, 0);
                 cloud.rebound.clear();
             });
@@ -45,7 +46,7 @@ fn a_port_that_has_lost_its_binding_reaches_nobody() {
             world.arrived.clear();
             let frame = world.frame(ghost, &connection.request.bytes());
             world.hosts[0].send(ghost, frame, world.now);
-            assert_eq!(world.arrival(), None, "{is_bound_elsewhere}");
+            assert_eq!(world.arrival(), None, "{next_host:?}");
         }
     }
 }
@@ -77,4 +78,25 @@ fn nothing_leaves_for_the_outside_from_an_address_that_the_port_has_lost() {
         });
         assert_eq!(leaving(&mut world), [true, true, false, true, false], "{kind:?}");
     }
+}
+
+#[test]
+fn an_older_servers_answers_pass_a_forwarder_while_ports_are_created() {
+    let mut world = World::new();
+    let (server, forwarder) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| {
+        cloud.port(server).groups = [Id(9)][..].into();
+        cloud.add(0, Object::Rule(Rule { group: Id(9), ..Rule::default() }));
+        cloud.port(forwarder).port_security = false;
+        cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.6");
+    });
+    let mut call = world.packet(forwarder, "10.0.0.5:53", Kind::Udp);
+    call.from.set_ip(ip("10.9.0.1"));
+    world.send(forwarder, &call).unwrap();
+    world.send(server, &call.reply(Kind::Udp)).unwrap();
+    let (header, frame) = world.capture.iter().rfind(|it| it.is_data()).unwrap().open();
+    behind_its_back(&mut world, |cloud| _ = cloud.boot(0, 1, "10.0.0.7"));
+    let unmarked = Header { marks: Marks::None, sequence: header.sequence + 9, ..header };
+    world.forge((0, 1), unmarked, &frame);
+    assert_eq!(world.arrival().map(|it| it.0), Some(forwarder.into()));
 }
