@@ -7,4 +7,6 @@
 - **Test:** `provider::a_flat_network_reaches_no_socket_of_a_host`.
 - **Cost:** none that was measured.
 - **Tried or rejected:** `rp_filter` alone, since a tc filter can cut a host off. The case still failed: it sets `rp_filter` to 0 afterwards, as a reload of the host's settings does.
-- **Remains:** IPv6 must still be turned off on that device, as documented. DHCP broadcasts still reach a server that runs on a host.
+- **Later:** `rp_filter` passes DHCP broadcasts, so they reached a server on a host whose device had only IPv6's link-local address. Such a device now gets a filter for packets from no address.
+  Dropping all its IPv4 would stop the host's own DHCP client. Test: `a_dhcp_request_reaches_no_server_on_a_host_that_has_no_address_on_that_network`.
+- **Remains:** IPv6 must still be turned off on that device, as documented. A host with an IPv4 address there is one of the network's machines, and may be the DHCP server that `--no-dhcp` is for.

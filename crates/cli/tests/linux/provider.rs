@@ -474,6 +474,23 @@ fn a_migrating_guest_keeps_its_physical_connections_and_gets_no_frame_twice() {
 }
 
 #[test]
+fn a_dhcp_request_reaches_no_server_on_a_host_that_has_no_address_on_that_network() {
+    let Some(site) = Site::start() else { return };
+    let (fleet, _guest) = (&site.cloud.fleet, site.boot(&site.network(None), HOSTS[0], json!({})));
+    let (server, tap) = (listen(fleet, 67), Cable::on(&site.switch, "lan"));
+    let mac = meshgate_model::Mac([2, 0, 0, 0, 7, 1]);
+    let request = meshgate_testkit::Packet::dhcp_discover(mac).bytes();
+    server.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    let reaches_host = || {
+        tap.broadcast(mac.0, &[&[8, 0], &request[..]].concat());
+        std::iter::from_fn(|| server.recv(&mut [0; 64]).ok()).count() > 0
+    };
+    assert!(!reaches_host());
+    fleet.run(&format!("ip address add 192.0.2.250/24 dev {}", HOSTS[0]));
+    eventually("a host on that network may be its server", reaches_host);
+}
+
+#[test]
 fn a_flat_network_reaches_no_socket_of_a_host() {
     let Some(site) = Site::start() else { return };
     let (fleet, guest) = (&site.cloud.fleet, site.boot(&site.network(None), HOSTS[0], json!({})));

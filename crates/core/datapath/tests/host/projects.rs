@@ -211,6 +211,17 @@ fn guests_are_told_when_an_address_leaves_a_port_whose_pair_still_covers_it() {
 }
 
 #[test]
+fn a_networks_owner_sends_its_guests_nothing_from_an_address_that_no_route_leads_to_it() {
+    let mut world = World::new();
+    let (owners, red) = (world.open_vm_of(BLUE, 0, "10.0.0.5"), world.vm_of(RED, 1, "10.0.0.6"));
+    let frame = udp_frame((world.mac(owners), world.mac(red)), "203.0.113.7:9", "10.0.0.6:9", b"");
+    let receivers = world.emit(owners, &frame);
+    meshgate_testkit::expect_failure("a-networks-owner-forges-a-source", || {
+        assert_eq!(receivers, [])
+    });
+}
+
+#[test]
 fn a_networks_owner_poses_as_no_guest_to_its_neighbours_on_the_subnet() {
     let mut world = World::new();
     let owners = world.open_vm_of(BLUE, 0, "10.0.0.5");

@@ -5,7 +5,7 @@ use std::net::Ipv6Addr;
 use meshgate_datapath::services::{self, ndp};
 use meshgate_model::{Mac, ObjectRef};
 use meshgate_testkit::{ethernet_frame, ipv6_for};
-use meshgate_wire::packet::Ip;
+use meshgate_wire::packet::{Arp, Ip};
 
 use crate::{projects::send, virtual_ips::answer_arp, world::*};
 
@@ -117,6 +117,30 @@ fn a_port_without_port_security_takes_nothing_of_another_project_or_the_router_o
         world.wire.len()
     });
     assert_eq!(sent, [0, 0, 0, 0, 0, 0, 0, 1]);
+}
+
+#[test]
+fn a_host_asks_for_the_routers_mac_before_a_guest_project_can_take_it() {
+    let (mut world, _, green) = red_and_green();
+    world.edit(|cloud| cloud.port(green).port_security = false);
+    let mut questions = world.wire.iter().filter_map(|it| Arp::parse(&it.1[14..]).ok());
+    let question = questions.find(|it| it.target_ip == ip("10.0.0.1"));
+    let theft = services::arp_announcement(ip("10.0.0.99"), MACHINE);
+    world.emit(green, &theft);
+    question.map(|it| world.emit_on_wire(&services::arp_reply(&it, MACHINE)));
+    world.emit(green, &theft);
+    assert_eq!(world.wire, []);
+}
+
+#[test]
+fn a_guest_project_takes_no_physical_machines_address() {
+    let (mut world, red, _) = red_and_green();
+    let green = world.open_vm_of(GREEN, 2, "10.0.0.7");
+    world.emit_on_wire(&services::arp_announcement(ip("10.0.0.99"), MACHINE));
+    world.emit(green, &services::arp_announcement(ip("10.0.0.99"), NESTED_MAC));
+    meshgate_testkit::expect_failure("a-vm-poses-as-a-physical-machine", || {
+        assert_eq!(world.told_mac(red, "10.0.0.99"), None)
+    });
 }
 
 #[test]

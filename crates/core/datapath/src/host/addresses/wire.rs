@@ -32,7 +32,11 @@ pub(super) fn overhear(port: ObjectRef, message: Discovery, host: &mut Parts) ->
     let (Discovery { address, mac, kind }, network) = (message, host.network_of_guest(port)?);
     let tenant = host.config.tenants.get_mut(&port.tenant)?;
     let is_machines = tenant.ports.owner_of_mac(network, mac).is_none();
-    if is_machines && (kind == Kind::RouterAdvertisement || tenant.is_first_hop(network, address)) {
+    // A guest may have used a router's MAC before that was known.
+    let is_unlisted = tenant.ports.project_of_mac(network, mac).is_none();
+    if is_machines && kind == Kind::RouterAdvertisement
+        || is_unlisted && tenant.is_first_hop(network, address)
+    {
         tenant.ports.learn_router(network, address);
         tenant.ports.learn_router(network, mac.link_local().into());
     }

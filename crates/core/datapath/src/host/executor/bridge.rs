@@ -1,8 +1,11 @@
 //! Moves frames between the wires of physical networks and the local ports on them.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr},
+};
 
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::{Mac, ObjectRef, Port, Project};
 use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, protocol, vlan};
 use smallvec::SmallVec;
 
@@ -21,6 +24,7 @@ use crate::{
         view::Frame,
     },
     ports::Phase,
+    services,
     tables::{PhysicalNetwork, PortEntry, Wire},
     time::Millis,
 };
@@ -97,14 +101,33 @@ impl Executor {
         // The guest's own announcements may have come before the port was active, and are only for its NIC's MAC.
         let guest = local.and_then(|it| it.attachment().guest());
         let Some(((wire, _), guest)) = place.zip(guest) else { return };
-        if self.members.is_announced(port, guest) {
-            return;
+        if !self.members.is_announced(port, guest) {
+            let macs = self.macs_of(port).unwrap_or_default();
+            match macs.into_iter().try_for_each(|mac| sink.send_to_wire(wire, &announcement(mac))) {
+                Ok(()) => self.members.set_announced(port, guest),
+                Err(_) => return self.wake_ports_at(self.now + ANNOUNCEMENT_RETRY),
+            }
         }
-        let macs = self.macs_of(port).unwrap_or_default();
-        match macs.into_iter().try_for_each(|mac| sink.send_to_wire(wire, &announcement(mac))) {
-            Ok(()) => self.members.set_announced(port, guest),
-            Err(_) => self.wake_ports_at(self.now + ANNOUNCEMENT_RETRY),
+        self.ask_routers((wire, port), sink);
+    }
+
+    /// A guest project's port without port security can be kept only from the routers' MACs that are known here.
+    fn ask_routers(&mut self, (wire, port): (Wire, ObjectRef), sink: &mut dyn Sink) -> Option<()> {
+        let config = self.ports.find(port)?.config.as_ref();
+        let &Port { network, mac, .. } =
+            config.filter(|it| it.up && !it.port_security && it.project() != Project::Owner)?;
+        let tenant = self.config.tenants.get_mut(&port.tenant)?;
+        let (is_due, next) = tenant.ports.poll_routers(network, self.now);
+        let is_unknown = |&it: &IpAddr| !tenant.ports.is_physical_router(network, it);
+        for address in tenant.first_hops(network).take_while(|_| is_due).filter(is_unknown) {
+            let question = match address {
+                IpAddr::V4(it) => services::arp_request((mac, Ipv4Addr::UNSPECIFIED), it).to_vec(),
+                IpAddr::V6(it) => services::ndp::solicitation((mac, mac.link_local()), it),
+            };
+            sink.send_to_wire(wire, &question).ok();
         }
+        self.wake_ports_at(next);
+        Some(())
     }
 
     /// Its own, and those of its pairs and claims for which it gets the frames.

@@ -5,17 +5,24 @@ use std::{cell::Cell, collections::BTreeMap, net::IpAddr};
 use meshgate_model::Id;
 
 use super::{Ports, neighbours::insert};
+use crate::time::{Millis, Time};
+
+/// A router that has not been overheard is asked so many times, this far apart.
+const ROUTER_QUESTIONS: u8 = 4;
+const ROUTER_QUESTION_GAP: Millis = Millis(1_000);
 
 /// A machine that leaves so many questions unanswered no longer has the address.
 const MAX_UNANSWERED: u8 = 2;
 
-/// Both are by network and address.
+/// Each is by network first.
 #[derive(Debug, Default)]
 pub(super) struct Machines {
     /// The virtual IPs that they have taken, each with the questions since it was last stated.
     virtual_ips: BTreeMap<(Id, IpAddr), Cell<u8>>,
     /// Their routers' addresses. The link-local address that follows from a MAC stands for that.
     routers: BTreeMap<(Id, IpAddr), ()>,
+    /// How often those have been asked, and when that is next due.
+    questions: BTreeMap<Id, (u8, Time)>,
 }
 
 impl Ports {
@@ -49,6 +56,18 @@ impl Ports {
             (network, address),
             (),
         );
+    }
+
+    /// Whether to ask a network's routers now, and when to poll again.
+    pub fn poll_routers(&mut self, network: Id, now: Time) -> (bool, Time) {
+        let questions = &mut self.neighbours.get_or_insert_default().machines.questions;
+        let (asked, due) = questions.entry(network).or_default();
+        let is_due = *due <= now;
+        if is_due {
+            *asked += 1;
+            *due = if *asked < ROUTER_QUESTIONS { now + ROUTER_QUESTION_GAP } else { Time::NEVER };
+        }
+        (is_due, *due)
     }
 
     fn unanswered(&self, network: Id, address: IpAddr) -> Option<&Cell<u8>> {
