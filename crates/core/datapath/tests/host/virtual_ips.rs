@@ -592,3 +592,16 @@ fn an_old_master_stands_in_for_a_holder_whose_host_answers_nobody() {
     it.run(3_000, &[0, 1]);
     it.assert_holder(1);
 }
+
+#[test]
+fn without_gateways_another_host_tells_a_dead_holder_from_a_cut() {
+    let mut it = Cluster::new();
+    it.world.network =
+        Box::new(|it| (usize::from(it.from + it.to != 1 && it.from.max(it.to) < HOSTS), false));
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    it.run(60_000, &[0, 1]);
+    assert_eq!(it.world.count("addresses_claimed"), 2);
+    it.world.hosts[1].kill();
+    it.run(15_000, &[0]);
+    assert_eq!(it.callee(it.routed, VIP), Some(it.masters[0].into()));
+}

@@ -305,7 +305,7 @@ impl Addresses {
             self.ask(port, &[id], address, host);
             let holder = ObjectRef { id, ..port };
             if needs_witness && host.network_of_guest(holder).is_none() {
-                host.tell_gateways(holder, &Message::WhoHas { address });
+                host.call_witnesses(holder, address);
             }
         }
     }

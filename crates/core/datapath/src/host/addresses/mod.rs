@@ -35,6 +35,7 @@ use crate::{
     ports::Event,
     tables::Tenant,
     time::{Millis, Time},
+    witness::Witness,
 };
 
 /// The source of a host's own questions to its guests.
@@ -84,7 +85,9 @@ pub enum AddressEvent {
     WhoHas(HostRef, IpAddr),
     /// Its own host says that its guest does not answer for this address.
     Lacks(IpAddr),
-    /// A gateway says that its host does not answer for this address.
+    /// That host gets no answer from its own about this address.
+    Witness(HostRef, IpAddr),
+    /// Nor does a gateway, or a third host.
     Unanswered(IpAddr),
     /// It has sent a frame from this MAC, which is not its own.
     Bridged(Mac),
@@ -132,6 +135,7 @@ pub struct Addresses {
     sweep_at: Time,
     /// The ports whose guests are asked once more at their next frame.
     silent: BTreeSet<ObjectRef>,
+    witness: Witness,
 }
 
 /// Only a local port that has had to do with such addresses has one.
@@ -167,6 +171,7 @@ impl Default for Addresses {
             timers: BTreeSet::new(),
             sweep_at: Time::NEVER,
             silent: BTreeSet::new(),
+            witness: Witness::default(),
         }
     }
 }
@@ -190,7 +195,11 @@ impl Addresses {
     pub fn handle(&mut self, port: ObjectRef, event: AddressEvent, host: &mut Parts) {
         match event {
             AddressEvent::Stated(statement) => self.hear_guest(port, statement, host),
+            AddressEvent::Witness(asker, address) => {
+                self.ask_as_witness((asker, port), address, host)
+            }
             AddressEvent::Reported(statement) => {
+                self.witness.hear_answer(port, statement.address, host.now);
                 self.tell_rivals((port, statement.address), host, |it| {
                     it.hear_holder();
                     false
@@ -384,6 +393,24 @@ impl Addresses {
             self.tell_rivals((port, address), host, |it| it.hear_lack(port.id));
         } else {
             host.send(asker, port, &Message::Lacks { address });
+        }
+    }
+
+    fn ask_as_witness(
+        &mut self,
+        (asker, port): (HostRef, ObjectRef),
+        address: IpAddr,
+        host: &mut Parts,
+    ) {
+        let binding =
+            host.tables(port.tenant).and_then(|it| it.get(port.id)?.binding(&host.config.hosts));
+        let Some(holder) = binding.map(|it| it.host).filter(|it| Some(it.id) != host.config.id())
+        else {
+            return;
+        };
+        host.send(holder, port, &Message::WhoHas { address });
+        if self.witness.ask(port, address, host.now) {
+            host.send(asker, port, &Message::Unanswered { address });
         }
     }
 

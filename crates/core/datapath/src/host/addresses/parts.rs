@@ -25,6 +25,9 @@ use crate::{
 /// So many claims fit one datagram, on any underlay.
 const CLAIMS_PER_MESSAGE: usize = 24;
 
+/// So many hosts are asked about a silent holder, since a cloud may have no gateway.
+const WITNESSES: usize = 3;
+
 pub struct Parts<'a> {
     pub config: &'a mut Config,
     pub ports: &'a LocalPorts,
@@ -121,6 +124,17 @@ impl Parts<'_> {
                 self.sink,
             );
         }
+    }
+
+    /// Has the gateways, and a few of the tenant's other hosts, ask a holder whose host is silent.
+    pub(super) fn call_witnesses(&mut self, holder: ObjectRef, address: IpAddr) {
+        self.tell_gateways(holder, &Message::WhoHas { address });
+        let Some(tables) = self.tables(holder.tenant) else { return };
+        let own = self.config.id().and_then(|me| self.config.hosts.slot_of(me));
+        let parties = [own, tables.get(holder.id).and_then(|it| Some(it.receiver()?.host))];
+        let others = tables.hosts().into_iter().filter(|&it| !parties.contains(&Some(it)));
+        let receivers = others.take(WITNESSES).map(|host| Receiver { host, port: holder.id });
+        self.send_to_each(holder, receivers.collect(), Message::Witness { address });
     }
 
     pub(super) fn spread(&mut self, port: ObjectRef, claims: &[AddressClaim]) {

@@ -30,6 +30,8 @@ impl Witness {
     }
 
     pub fn hear_answer(&mut self, port: ObjectRef, address: IpAddr, now: Time) {
-        self.0.insert(port.tenant, (port, address), now, now);
+        if self.0.get((port, address), now).is_some() {
+            self.0.insert(port.tenant, (port, address), now, now);
+        }
     }
 }
