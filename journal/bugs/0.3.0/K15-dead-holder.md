@@ -7,5 +7,5 @@
 - **Test:** `virtual_ips::an_old_master_stands_in_for_a_holder_whose_host_answers_nobody`.
 - **Cost:** one new state message, which older agents ignore.
 - **Tried or rejected:** A timeout alone: a cut between just those two hosts would then move the address, against a promise.
-- **Later:** a cloud without gateways had no witness, so three of the tenant's other hosts are asked too. Test: `without_gateways_another_host_tells_a_dead_holder_from_a_cut`.
+- **Later:** a cloud without gateways had no witness, so three of the tenant's other hosts are asked there. Beside gateways they are not, since they may share the asker's side of a cut. Test: `without_gateways_another_host_tells_a_dead_holder_from_a_cut`.
 - **Remains:** with no gateway and no third host, a dead holder and a cut look alike. The 10 s let an agent restart without moving the address. After three faults, a rival's lost claim still lasts 10 s.

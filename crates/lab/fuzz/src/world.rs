@@ -199,7 +199,7 @@ impl World {
                 self.configure(UpdateKind::Snapshot, &config::tenant(TENANT, self.generation));
             }
             Action::Restart => {
-                let HostFiles { table, guard, claims } = &self.files[index];
+                let HostFiles { table, guard, claims, .. } = &self.files[index];
                 let words = [table, guard, claims, claims][usize::from(choice >> 1 & 3)].iter();
                 for (word, &noise) in words.zip(bytes.as_chunks().0) {
                     word.fetch_xor(u64::from_le_bytes(noise), Relaxed);

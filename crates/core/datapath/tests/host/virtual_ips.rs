@@ -596,8 +596,9 @@ fn an_old_master_stands_in_for_a_holder_whose_host_answers_nobody() {
 #[test]
 fn without_gateways_another_host_tells_a_dead_holder_from_a_cut() {
     let mut it = Cluster::new();
-    it.world.network =
-        Box::new(|it| (usize::from(it.from + it.to != 1 && it.from.max(it.to) < HOSTS), false));
+    let is_gateway = |it: &Object| matches!(it, Object::Host(it) if it.role == HostRole::Gateway);
+    it.world.edit(|cloud| cloud.objects(TenantId::FLEET).retain(|_, it| !is_gateway(it)));
+    it.world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
     [0, 1].into_iter().for_each(|master| it.announce(master));
     it.run(60_000, &[0, 1]);
     assert_eq!(it.world.count("addresses_claimed"), 2);

@@ -11,7 +11,6 @@ use crate::{
     Counter, DropReason,
     claim_file::WITHDRAWN,
     host::output::Hint,
-    migration::Message,
     tables::{Holder, Ports},
     time::Time,
 };

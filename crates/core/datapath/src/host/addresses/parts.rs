@@ -25,7 +25,7 @@ use crate::{
 /// So many claims fit one datagram, on any underlay.
 const CLAIMS_PER_MESSAGE: usize = 24;
 
-/// So many hosts are asked about a silent holder, since a cloud may have no gateway.
+/// So many hosts are asked about a silent holder, in a cloud without gateways.
 const WITNESSES: usize = 3;
 
 pub struct Parts<'a> {
@@ -126,9 +126,11 @@ impl Parts<'_> {
         }
     }
 
-    /// Has the gateways, and a few of the tenant's other hosts, ask a holder whose host is silent.
+    /// Has the gateways, or else a few of the tenant's other hosts, ask a holder whose host is silent.
     pub(super) fn call_witnesses(&mut self, holder: ObjectRef, address: IpAddr) {
-        self.tell_gateways(holder, &Message::WhoHas { address });
+        if !self.config.fleet.gateways.is_empty() {
+            return self.tell_gateways(holder, &Message::WhoHas { address });
+        }
         let Some(tables) = self.tables(holder.tenant) else { return };
         let own = self.config.id().and_then(|me| self.config.hosts.slot_of(me));
         let parties = [own, tables.get(holder.id).and_then(|it| Some(it.receiver()?.host))];
