@@ -33,7 +33,9 @@ fn a_port_that_has_lost_its_binding_reaches_nobody() {
         let ghost = world.vm(0, "10.0.0.5");
         world.vm(1, "10.0.0.6");
         let open = ["10.0.0.6:7", SERVER].map(|to| world.connect(ghost, to, TCP).unwrap());
-        behind_its_back(&mut world, |cloud| cloud.port(ghost).binding = None);
+        behind_its_back(&mut world, |cloud| {
+            cloud.detail(ghost).previous = Vec::from_iter(cloud.port(ghost).binding.take())
+        });
         if let Some(host) = next_host {
             world.edit(|cloud| {
                 cloud.bind(ghost, host);
