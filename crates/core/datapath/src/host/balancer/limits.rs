@@ -57,6 +57,8 @@ struct Share {
     count_at: Time,
     recount_at: Option<Time>,
     has_counted: bool,
+    /// What the others say that it may have held on its last host, if that has yet to hand its flows over.
+    left_behind: Option<u32>,
     ask_last_at: Time,
     bounds: Bounds,
     /// The members that the last count has passed over, and that have not answered since. The next does not wait for them.
@@ -136,6 +138,21 @@ impl Limits {
     }
 }
 
+/// Whether a port has gone on without the flows of its last host, which may still come.
+fn awaits_flows(local: &LocalPort) -> bool {
+    !local.ownership().is_imported && !local.table().is_some_and(|it| it.is_booted)
+}
+
+impl HostView<'_> {
+    /// A member's open connections, with as many as may still come from its last host.
+    fn connections_of(&self, holder @ (listener, member): Holder, service: Service) -> u32 {
+        let left_behind = self.listeners.limits.shares.get(&holder).and_then(|it| it.left_behind);
+        let awaited =
+            left_behind.filter(|_| self.holder(holder).is_some_and(|it| awaits_flows(it.1)));
+        self.open_connections(listener.tenant, service, member).saturating_add(awaited.unwrap_or(0))
+    }
+}
+
 impl Share {
     fn end_count(&mut self, (service, version): (Service, Version), open: u32, now: Time) {
         let Some(count) = self.count.take() else { return };
@@ -182,7 +199,7 @@ pub fn check(
     let share = host.listeners.limits.shares.get(&holder).filter(|it| it.generation == generation);
     let (has_room, is_due) = share.map_or((false, true), |it| {
         let is_due = it.count.is_some() || it.recount_at.is_some_and(|at| at <= host.now);
-        (host.open_connections(port.tenant, service, member) < it.allowed, is_due)
+        (host.connections_of(holder, service) < it.allowed, is_due)
     });
     if !has_room && share.is_some_and(|it| Some(came) <= it.full_at) {
         effects.push(SideEffect::Balancer(Event::Refused(holder.0)));
@@ -299,7 +316,7 @@ impl Executor {
         self.monitors.retry_at(listener.tenant, self.now + ASK_GAP);
         let (host, now) = (self.view(), self.now);
         let Some((service, local)) = host.holder(holder) else { return };
-        let open = host.open_connections(listener.tenant, service, member);
+        let open = host.connections_of(holder, service);
         let (generation, members) = (local.ownership().holds, service.pool.len());
         // Half of an even share leaves room for members that need more, and those double theirs.
         let claim = open.saturating_add((even_share(service) / 2).max(open).max(is_awaited.into()));
@@ -386,7 +403,8 @@ impl Executor {
         loop {
             let config = self.config.tenant(tenant)?;
             let service = config.balancers.as_ref()?.listener(listener.id)?;
-            let open = self.view().open_connections(tenant, service, from);
+            let open = self.view().connections_of(holder, service);
+            let lacks_flows = self.view().holder(holder).is_some_and(|it| awaits_flows(it.1));
             let share = self.listeners.limits.shares.get_mut(&holder)?;
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
@@ -395,8 +413,13 @@ impl Executor {
             if !std::mem::replace(&mut count.has_asked_skipped, true) {
                 due.extend(count.skipped.iter().map(|&id| (id, ())));
             }
-            let (claim, unknown) = (Some(count.claim.max(share.allowed)), share.unknown.clone());
+            let claim = Some(count.claim.max(share.allowed));
+            let itself = (lacks_flows && share.left_behind.is_none()).then_some(from);
+            let unknown = Vec::from_iter(itself.into_iter().chain(share.unknown.iter().copied()));
             if count.call.is_over() {
+                if itself.is_some() {
+                    share.left_behind = Some(share.bounds.of(from).unwrap_or(0));
+                }
                 share.end_count((service, config.version), open, now);
                 share.bounds.save(&self.listeners.limits.saved, service.pool.members_after(Id(0)));
                 // A packet that has started the count is held only after this.
@@ -450,7 +473,8 @@ impl Executor {
             return None;
         }
         let service = config.balancers.as_ref()?.listener(question.listener)?;
-        let open = host.open_connections(tenant, service, question.to);
+        let open = host.connections_of(holder, service);
+        let lacks_flows = awaits_flows(local);
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
         self.listeners.limits.load_share(holder, generation, (service, config.version));
@@ -459,7 +483,11 @@ impl Executor {
         share.silent.remove(&question.from);
         share.bounds.note_even_share(even, false);
         // An earlier question may have been overtaken.
-        let since = self.now.saturating_sub(ASK_GAP);
+        // One that asks about itself does not know yet what it holds.
+        let since = match question.unknown.first() == Some(&question.from) {
+            true => Time::ZERO,
+            false => self.now.saturating_sub(ASK_GAP),
+        };
         // Release 0.3.0 does not say what it claims, but takes no more than its limit. It does answer a count.
         let claim = question.claim.unwrap_or_else(|| {
             share.has_counted = false;
@@ -472,6 +500,9 @@ impl Executor {
         share.bounds.save(saved, [question.from]);
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
+        }
+        if lacks_flows && share.left_behind.is_none() {
+            return None;
         }
         if question.reclaims {
             share.allowed = share.allowed.min(open);

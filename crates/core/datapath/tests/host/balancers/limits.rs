@@ -183,6 +183,19 @@ fn the_last_room_beside_a_dead_host_changes_members_without_a_wait_for_that() {
 }
 
 #[test]
+fn a_member_keeps_room_for_the_connections_that_its_old_host_has_yet_to_hand_over() {
+    let mut site = with_dead_host(2, 20);
+    site.world.move_to(site.members[0].1, 2);
+    site.wait(1_000);
+    site.edit_member(0, |it| it.weight = 1);
+    let admitted = site.syns(10) + site.syns(10);
+    assert!(admitted <= 4, "{admitted}");
+    site.world.restart(0, Disk::Kept);
+    site.wait(5_000);
+    assert_eq!(admitted + site.syns(10), 4);
+}
+
+#[test]
 fn a_host_that_has_yet_to_hear_of_a_member_leaves_it_its_share() {
     let mut site = Site::new(false, 1);
     site.limit(Some(20));
