@@ -101,3 +101,17 @@ fn a_call_from_the_outside_waits_for_a_new_route_to_a_middlebox() {
         assert_eq!(last, Some((middlebox.into(), 42 + length)));
     }
 }
+
+#[test]
+fn port_security_binds_at_a_host_that_has_missed_it() {
+    let mut world = World::new();
+    let (client, server) = (world.vm(1, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.edit(|cloud| {
+        cloud.float(server, "198.19.0.1");
+        (cloud.port(server).port_security, cloud.port(server).groups) = Default::default();
+    });
+    world.cut(0, true);
+    assert_eq!(calls(&mut world, client, 1_372), 6);
+    world.edit(|cloud| cloud.port(server).port_security = true);
+    assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [0; 2]);
+}

@@ -55,7 +55,7 @@ pub fn decide(
         return Err(DropReason::Spoofed);
     }
     if let Some(project) = sender.and_then(|it| ports.get(it)).map(|it| it.project())
-        && project != view.port.project()
+        && project != view.project()
     {
         segment::check_border(view, project, (link, frame))?;
     }
@@ -142,7 +142,7 @@ fn wanted_address(link: Ethernet, frame: &Frame) -> Option<IpAddr> {
 fn may_be_behind(view: &View, address: IpAddr, sender: Option<Id>) -> bool {
     let (tenant, network) = (view.tenant, view.port.network);
     // A VM's packets for other subnets are for its router. A guest project is not told where anybody's go.
-    let may_be_unlisted = sender.is_none() && view.port.project() == Project::Owner;
+    let may_be_unlisted = sender.is_none() && view.project() == Project::Owner;
     (may_be_unlisted || tenant.subnet_holding(network, address).is_some())
         && !tenant.is_first_hop(network, address)
         && tenant.ports.get(view.id).is_some_and(|it| tenant.ports.may_hold(it, address))

@@ -94,7 +94,7 @@ impl Executor {
         size: (usize, Tail),
     ) {
         let payer = || {
-            let project = self.config.tenant(port.tenant)?.ports.get(port.id)?.project();
+            let project = self.ports.get(index)?.config.as_ref()?.project();
             Some(project.guest().unwrap_or(port.tenant))
         };
         self.meters.count((port, index), way, size, self.output.admission.now(), payer);

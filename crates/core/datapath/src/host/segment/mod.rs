@@ -206,7 +206,7 @@ pub fn check_receiver(
     if Discovery::of(link, frame)?.is_some_and(|it| it.is_false(view)) {
         return Err(DropReason::Spoofed);
     }
-    if sender.project() != view.port.project() {
+    if sender.project() != view.project() {
         check_border(view, sender.project(), (link, frame))?;
     }
     match Traffic::of(view, link, frame)? {
