@@ -100,9 +100,9 @@ impl Stack {
         let mut bytes = [0; PACKET_BYTES];
         loop {
             let length = self.tun.recv(&mut bytes).await?;
+            self.unanswered.hold_back(&mut bytes[..length], Instant::now());
             let mut frame = Vec::with_capacity(PACKET_BYTES);
             if let Ok(packet) = IpSlice::from_slice(&bytes[..length])
-                && !self.unanswered.withholds(&packet)
                 && let Some(peer) = self.peer_of((packet.destination_addr(), 0).into())
                 && packets::to_guest(&packet, peer, &mut frame).is_some()
             {

@@ -63,6 +63,8 @@ fn enter() -> anyhow::Result<SyncDevice> {
     fs::write("/proc/sys/net/ipv4/ip_local_port_range", ports)
         // For ports 53 and 80, which a user other than root could not bind.
         .and_then(|()| fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0"))
+        // It would tell a guest that the bytes have come which `unanswered` holds back.
+        .and_then(|()| fs::write("/proc/sys/net/ipv4/tcp_dsack", "0"))
         .context("cannot write /proc/sys/net in the proxy's own namespace")?;
     Ok(tun)
 }

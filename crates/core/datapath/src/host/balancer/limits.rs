@@ -309,7 +309,7 @@ impl Executor {
     /// Starts a member's count if it may, or goes on with it.
     pub(super) fn count(
         &mut self,
-        holder @ (listener, member): Holder,
+        holder @ (listener, _): Holder,
         is_awaited: bool,
         sink: &mut dyn Sink,
     ) {
