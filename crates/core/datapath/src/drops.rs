@@ -116,7 +116,7 @@ reasons! {
     /// The port does not own the public address or port.
     NotOwner = "not_owner",
     /// A restore took this public address from another tenant, and it rests before it is used again. Or
-    /// the packet is a fragment, and its identification rests.
+    /// the packet is a fragment, and its identification rests. Or it answers a floating IP's former VM.
     HoldDown = "hold_down",
     /// It would open a connection from a host that its VM has left since.
     StaleBinding = "stale_binding",

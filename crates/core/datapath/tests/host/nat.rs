@@ -53,6 +53,57 @@ fn a_floating_ip_remaps_no_connection_when_it_comes_or_goes() {
     }
 }
 
+/// Calls by a floating IP, which then goes to the VM that is returned.
+fn calls_before_a_move(
+    protocol: Protocol,
+    meanwhile: fn(&mut World),
+) -> (World, meshgate_model::ObjectRef, Vec<Connection>) {
+    let mut world = World::new();
+    let (former, next) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(former, FLOATING));
+    let calls = Vec::from_iter((0..40).map(|_| world.connect(former, SERVER, protocol).unwrap()));
+    meanwhile(&mut world);
+    world.edit(|cloud| {
+        cloud.detail(former).floating.clear();
+        cloud.float(next, FLOATING);
+    });
+    (world, next, calls)
+}
+
+#[test]
+fn a_floating_ips_next_vm_gets_new_calls_at_once_and_no_answer_to_the_former() {
+    for protocol in [TCP, UDP] {
+        let (mut world, next, calls) = calls_before_a_move(protocol, |world| world.hosts[0].kill());
+        assert!(world.connect(Party::Outside, "198.19.0.1:22", protocol).is_some());
+        assert!(calls.iter().all(|it| world.send(Party::Outside, &it.response).is_none()));
+        for call in calls.iter().filter(|_| protocol == UDP) {
+            let mut same = call.request.clone();
+            same.from.set_ip(ip("10.0.0.6"));
+            assert!(world.send(next, &same).is_some());
+            assert_eq!(world.send(Party::Outside, &call.response).unwrap().0, next.into());
+        }
+    }
+}
+
+#[test]
+fn a_floating_ips_next_vm_gets_no_answer_to_a_call_that_every_gateway_has_forgotten() {
+    let (mut world, _, calls) = calls_before_a_move(UDP, |_| {});
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    world.wait(1_000);
+    let answer = world.send(Party::Outside, &calls[0].response);
+    meshgate_testkit::expect_failure("answers-follow-a-floating-ip", || assert!(answer.is_none()));
+}
+
+#[test]
+fn a_guest_that_starts_without_the_hook_has_nat() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.hosts[0].hypervisor.lacks_hook = true;
+    world.boot(vm);
+    let call = world.connect(vm, SERVER, TCP);
+    meshgate_testkit::expect_failure("waits-that-are-not-bounded", || assert!(call.is_some()));
+}
+
 #[test]
 fn without_snat_only_a_floating_ip_gets_out() {
     let mut world = World::new();

@@ -246,6 +246,13 @@ fn speaks_for(world: &mut World, [thief, honest]: [usize; 2], server: ObjectRef)
 }
 
 #[test]
+fn a_stolen_host_cannot_speak_for_another_hosts_vm_of_its_tenant() {
+    let (mut world, [_, server]) = cloud();
+    let has_spoken = speaks_for(&mut world, [THIEF, GATEWAYS[0]], server);
+    meshgate_testkit::expect_failure("a-stolen-host", || assert!(!has_spoken));
+}
+
+#[test]
 fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
     let (mut world, [_, server]) = cloud();
     let thief = Id(host_ref(GATEWAYS[1]).id.0);

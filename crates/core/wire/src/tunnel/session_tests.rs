@@ -222,6 +222,25 @@ fn a_table_that_is_rolled_back_in_place_takes_nothing_twice_whatever_the_senders
 }
 
 #[test]
+fn a_table_that_is_rolled_back_takes_nothing_twice_although_the_senders_clock_leaps_and_stops() {
+    let is_taken_twice = [(5, 500), (600, 500), (1_500, 0), (100, 0)].map(|(leap, stop)| {
+        let (mut sender, mut receiver) = pair();
+        receiver.restart();
+        assert!(receiver.hears(&mut sender));
+        let copy = receiver.peers.copy();
+        sender.now += SECOND * leap / 1_000;
+        let recorded = sender.data(&receiver);
+        assert!(receiver.takes(&recorded, &mut sender));
+        receiver.restart_on(copy);
+        receiver.now += SECOND * stop / 1_000;
+        receiver.takes(&recorded, &mut sender)
+    });
+    meshgate_testkit::expect_failure("session-table-rolled-back-in-memory", || {
+        assert_eq!(is_taken_twice, [false; 4])
+    });
+}
+
+#[test]
 fn a_table_that_was_put_aside_takes_nothing_that_another_took_meanwhile() {
     for is_challenge_replayed in [false, true] {
         let (mut sender, mut receiver) = pair();

@@ -38,6 +38,7 @@ const HASH_TIMEOUT: Duration = Duration::from_secs(300);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the end of probation waits for members that are starting or stopping, and for each one's report.
 const TIME_FOR_OTHERS: Duration = Duration::from_millis(1500);
+const TIME_FOR_TURN: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// It then leaves the others this long to compare too, as they may have no majority once it has stopped.
 const TIME_TO_COMPARE: Duration = Duration::from_millis(150);
@@ -84,6 +85,7 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
             Verdict::Sound if on_probation && !is_being_forced(supervisor) => {
                 wait_while(is_starting, || others(supervisor)).await;
                 sleep(TIME_TO_COMPARE).await;
+                await_turn(supervisor).await;
                 return End::Checked;
             }
             Verdict::Damaged => return End::Damaged,
@@ -115,7 +117,10 @@ fn is_leaving(report: &Report) -> bool {
 /// For a member whose probation is over, and whose etcd has stopped.
 pub(super) async fn let_others_stop(supervisor: &Supervisor) {
     *supervisor.private_address.lock() = None;
-    wait_while(is_leaving, || others(supervisor)).await;
+    // Beside one that serves, the others wait for their turn.
+    if !others(supervisor).await.iter().any(|it| it.stage == Stage::Led && !it.is_on_probation) {
+        wait_while(is_leaving, || others(supervisor)).await;
+    }
 }
 
 async fn wait_while<F: Future<Output = Vec<Report>>>(
@@ -130,11 +135,35 @@ async fn wait_while<F: Future<Output = Vec<Report>>>(
     let _ = timeout(TIME_FOR_OTHERS, wait).await;
 }
 
+/// The end of probation restarts etcd. Two that did so together could take a serving store's majority.
+async fn await_turn(supervisor: &Supervisor) {
+    let wait = async {
+        while must_wait_turn(supervisor.config.me, &reports(supervisor).await) {
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let _ = timeout(TIME_FOR_TURN, wait).await;
+}
+
+/// `others` are in the order of the members, and the first `me` of them go first.
+fn must_wait_turn(me: usize, others: &[Option<Report>]) -> bool {
+    let all = || others.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
+    let led = || all().filter(|(_, it)| it.stage == Stage::Led);
+    let staying = led().filter(|&(at, it)| !it.is_on_probation || at >= me).count();
+    let running = all().filter(|(_, it)| matches!(it.stage, Stage::Started | Stage::Led)).count();
+    let needed = majority(others.len() + 1);
+    led().any(|(_, it)| !it.is_on_probation) && staying < needed && needed <= running
+}
+
 /// The reports of those that answer at once.
 async fn others(supervisor: &Supervisor) -> Vec<Report> {
+    reports(supervisor).await.into_iter().flatten().collect()
+}
+
+async fn reports(supervisor: &Supervisor) -> Vec<Option<Report>> {
     let links = supervisor.links.iter().enumerate().filter(|it| it.0 != supervisor.config.me);
     let asks = links.map(|(_, link)| timeout(REPORT_TIMEOUT, link.ask(&Ask::Report)));
-    join_all(asks).await.into_iter().flatten().flatten().collect()
+    join_all(asks).await.into_iter().map(|it| it.ok()?.ok()).collect()
 }
 
 async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {

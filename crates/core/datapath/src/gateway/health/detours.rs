@@ -62,6 +62,11 @@ pub(in crate::gateway) enum DetourMessage {
         #[schema(1)]
         hosts: Vec<HostId>,
     },
+    #[schema(3)]
+    Orphans {
+        #[schema(1)]
+        flows: Vec<crate::gateway::orphans::Orphan>,
+    },
     #[schema(unknown)]
     Unknown,
 }

@@ -109,6 +109,9 @@ impl Gateway {
             DetourMessage::Offer { hosts } => {
                 hosts.into_iter().for_each(|host| self.detours.take_offer(peer.id, host, now));
             }
+            DetourMessage::Orphans { flows } => {
+                self.orphans.note(&flows, crate::gateway::queues::millis(now))
+            }
             DetourMessage::Unknown => {}
         }
         Ok(())

@@ -1,0 +1,10 @@
+# K60. Two members that came back together cost the majority twice
+
+- **Found by:** the promise checker, in `two_dead_members`.
+- **How it showed:** writes resumed, and then stopped for another second.
+- **Cause:** the end of probation restarts etcd, and both ended it at once.
+- **Fix:** beside a member that serves, they take turns, if that keeps a majority. None waits over 5 s.
+- **Test:** the case K60.
+- **Cost:** the second member takes clients a moment later.
+
+The late traffic in three other episodes has the same number, and was not traced.
