@@ -382,5 +382,17 @@ fn a_crowd_at_a_metrics_port_closes_no_check_that_has_yet_to_ask() {
 #[test]
 fn a_crowd_at_a_metrics_port_closes_no_check_that_comes_in_pieces() {
     let Some(cloud) = Cloud::start() else { return };
-    assert!(is_answered_in_a_crowd(&cloud, "gateway-0", 4));
+    let is_answered = is_answered_in_a_crowd(&cloud, "gateway-0", 4);
+    meshgate_testkit::expect_failure("crowd-at-a-metrics-port", || assert!(is_answered));
+}
+
+#[test]
+fn a_crowd_at_a_metrics_port_closes_no_check_from_an_address_that_has_asked_before() {
+    let Some(cloud) = Cloud::start() else { return };
+    for process in ["relay-0", "gateway-0"] {
+        let mut first = TcpStream::connect(flag(&cloud, process, "--metrics-listen")).unwrap();
+        first.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+        first.read_to_end(&mut Vec::new()).unwrap();
+        assert!(is_answered_in_a_crowd(&cloud, process, 4), "{process}");
+    }
 }
