@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""A boot asks the gateways for its last life's ports for only 2 s.
+
+A guest with 200 UDP streams is evacuated from a dead host. Its new host reaches no gateway for the first 3 s of the boot.
+Ten seconds after that, the guest opens 200 sockets. The control has no cut.
+"""
+
+import contextlib
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from common import SERVER, make_lab, need, rig
+
+
+def case():
+    lab = make_lab()
+    vm = lab.vm("h0")
+    first = [vm.talk("udp", port=20000 + it) for it in range(200)]
+    old = {need(it.ask() and it.ask(), "no NAT") for it in first}
+    lab.reboot("h0")
+    vm.stop()
+    vm.rebind("h1")
+    time.sleep(2)
+    cut = not rig.CONTROL and lab.cloud.cut(vm.host, lab.cloud.gateways)
+    vm.boot()
+    vm.wait_until_active()
+    if cut:
+        time.sleep(3)
+        cut.end()
+        time.sleep(8)
+    time.sleep(2)
+    second = [vm.talk("udp", port=30000 + it) for it in range(200)]
+    new = {need(it.ask(), "no NAT after the boot") for it in second}
+    for seen in old:
+        address, port = seen.split(":")
+        lab.servers[SERVER].sendto(b"old stream", (address, int(port)))
+        time.sleep(0.002)
+    time.sleep(1)
+    wrong = 0
+    for talk in second:
+        with contextlib.suppress(BlockingIOError):
+            while data := talk.sock.recv(100):
+                wrong += data == b"old stream"
+    return wrong, f"{len(old & new)} of 200 new sockets have an old public port, and {wrong} got the old stream"
+
+
+rig.main(case)
