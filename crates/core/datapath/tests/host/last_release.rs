@@ -326,3 +326,17 @@ fn a_guest_that_is_older_than_the_hook_keeps_its_connections_if_both_hosts_are_u
     world.send_rarp(vm);
     assert!(all.iter().all(|it| world.works(it)));
 }
+
+/// That release leaves the flows without source NAT in its latest table.
+#[test]
+fn the_private_flows_of_a_blank_table_outlast_the_table_before() {
+    let mut world = World::new();
+    let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(2, "10.0.0.6"));
+    world.boot(vm);
+    world.wait(2_000);
+    let private = world.connect(vm, "10.0.0.6:80", TCP).unwrap();
+    let (whole, later) = leave_old(&mut world, vm, Stay::default());
+    answer_pull(&mut world, vm, later);
+    answer_pull(&mut world, vm, Chunk { runs: Vec::new(), ..whole });
+    assert!(world.works(&private));
+}
