@@ -49,9 +49,15 @@ impl Host {
                 asker.is_local(name)
             }
             Question::Address(address) => {
-                found.name = asker.name_of(*address);
+                found.name = {
+                    let mut own =
+                        view.port.fixed_ips.iter().filter_map(|it| tenant.cidr(it.subnet));
+                    asker.name_of(*address, own.any(|it| it.contains(address)))
+                };
                 // A forwarder could know such an address only as one of the underlay's (RFC 6303).
-                is_private(*address) || tenant.private_ranges.contains(*address)
+                is_private(*address)
+                    || tenant.private_ranges.contains(*address)
+                    || guest.is_none() && tenant.routed_subnet(*address).is_some()
             }
         };
         found.owner = match question {
@@ -96,9 +102,11 @@ impl<'a> Asker<'a> {
     }
 
     /// As in the port's `dns_assignment`.
-    fn name_of(&self, address: IpAddr) -> Option<String> {
+    fn name_of(&self, address: IpAddr, is_on_link: bool) -> Option<String> {
         let owner = self.network_of(address);
-        let is_it = |port: &NamedPort| owner.is_none_or(|network| network == port.network);
+        let on_link = is_on_link.then_some(self.network);
+        let place = owner.or(on_link).or_else(|| self.routed_networks(address).next());
+        let is_it = |port: &NamedPort| place.is_none_or(|network| network == port.network);
         let given =
             self.nearest(NameKey::Address(address), is_it).first().map(|it| it.name.to_string());
         let name = given.or_else(|| owner.map(|_| dns::name_for(address)))?;
@@ -126,20 +134,19 @@ impl<'a> Asker<'a> {
         let all = on(self.guest, None);
         let is_routed = |ports: &&[&NamedPort]| {
             let mut addresses = ports.iter().flat_map(|it| &it.addresses).take(MAX_ROUTED);
-            addresses.any(|&address| self.leads_to(ports[0].network, address))
+            addresses.any(|&address| self.routed_networks(address).any(|it| it == ports[0].network))
         };
         let routed = all.chunk_by(|a, b| a.network == b.network).filter(is_routed);
         let routed = Vec::from_iter(routed.flatten().copied());
         if routed.is_empty() { all } else { routed }
     }
 
-    /// Whether the asker's routers send `address` to that network, even if nobody has it there just now.
-    fn leads_to(&self, network: Id, address: IpAddr) -> bool {
+    /// Those that the asker's routers send `address` to, even if nobody has it there just now.
+    fn routed_networks(&self, address: IpAddr) -> impl Iterator<Item = Id> {
         let interfaces = self.tenant.interfaces.on_network(self.network, unspecified(address));
-        interfaces.take(MAX_INTERFACES).any(|interface| {
+        interfaces.take(MAX_INTERFACES).filter_map(move |interface| {
             let start = Start::Network(self.network, interface.mac);
             self.tenant.last_network(RouteLookup { start, destination: address, ttl: u8::MAX })
-                == Some(network)
         })
     }
 

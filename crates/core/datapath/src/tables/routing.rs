@@ -342,13 +342,18 @@ impl Tenant {
     /// subnet that is up and has a gateway.
     #[inline]
     pub fn router_of_prefix(&self, address: IpAddr) -> Option<Id> {
-        let IpAddr::V6(ip) = address else { return None };
-        let (_, &(prefix, network, _)) = self.routed.range(..=ip).next_back()?;
+        let (prefix, network, _) = self.routed_subnet(address)?;
         let on_subnet = self.interfaces.on_network(network, prefix.addr());
         let leads_out = |id| self.routers.get(&id).is_some_and(|it| it.up && it.external);
         let mut on_subnet = on_subnet.take_while(|it| prefix.contains(&it.address));
-        let interface = on_subnet.find(|it| it.up && leads_out(it.router))?;
-        prefix.contains(&address).then_some(interface.router)
+        Some(on_subnet.find(|it| it.up && leads_out(it.router))?.router)
+    }
+
+    /// The prefix, network and id of the routed subnet that has this address.
+    #[inline]
+    pub fn routed_subnet(&self, address: IpAddr) -> Option<(ipnet::IpNet, Id, Id)> {
+        let IpAddr::V6(ip) = address else { return None };
+        Some(*self.routed.range(..=ip).next_back()?.1).filter(|it| it.0.contains(&address))
     }
 
     /// Whether a port has an address of a routed prefix only because a private subnet repeats that prefix.

@@ -166,3 +166,26 @@ fn no_name_is_made_up_for_another_projects_address() {
         assert!(ask(&world, vm, address).starts_with(private));
     }
 }
+
+#[test]
+fn an_address_within_reach_never_has_the_name_of_its_twin_on_another_network() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.add_network(0, 9, 1400));
+    let twin = boot_named(&mut world, 0, "10.0.9.7", "db");
+    for address in ["10.0.0.7", "10.0.1.7"] {
+        world.edit(|cloud| cloud.port(twin).fixed_ips[0].address = ip(address).into());
+        assert_eq!(ask(&world, vm, address), "Nobody");
+    }
+}
+
+#[test]
+fn a_free_address_of_a_routed_prefix_is_nobodys() {
+    let mut world = World::dual_stack();
+    world.edit_subnet(World::IPV6_SUBNET, |it| {
+        (it.cidr, it.is_routed) = (net("2001:db8::/64"), true)
+    });
+    let vm = world.vm(0, "10.0.0.5");
+    assert_eq!(ask(&world, vm, "2001:db8::99"), "Nobody");
+    assert_eq!(ask(&world, vm, "2001:db8:1::99"), "Outside");
+}
