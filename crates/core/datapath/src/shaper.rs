@@ -11,7 +11,7 @@ use meshgate_model::{Limit, Limits};
 const DEFAULT_BURST: Duration = Duration::from_millis(10);
 
 /// A queue holds this much: enough for TCP to keep it from running empty. But see [`QUEUE_TIME`].
-const QUEUE_BYTES: u64 = 512 << 10;
+const QUEUE: Size = Size { bytes: 512 << 10, packets: 384 };
 
 /// The least and the most that a full queue delays a packet.
 const QUEUE_TIME: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
@@ -78,7 +78,9 @@ impl Shaper {
             burst => full_at.saturating_sub(time_for(u64::from(burst) * 1_000, limit)),
         };
         let at = self.each_limit().into_iter().zip(self.full_at).map(has_token).fold(now, Ord::max);
-        let queue = self.stretch(time_for(8 * QUEUE_BYTES, self.limits.bits));
+        let Limits { bits, packets } = self.limits;
+        let queue =
+            self.stretch(time_for(8 * QUEUE.bytes, bits).max(time_for(QUEUE.packets, packets)));
         if at - now > queue.clamp(QUEUE_TIME.0, QUEUE_TIME.1) {
             return Err(());
         }
@@ -159,6 +161,18 @@ mod tests {
                 "{bits:?} {packets:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_low_packet_rate_has_as_long_a_queue_as_a_low_bit_rate() {
+        let mut shaper = Shaper::default();
+        shaper.set_limits(Limits { packets: Limit { rate: 1, burst: 0 }, ..Limits::default() });
+        let mut last = SECOND;
+        while let Ok(turn) = shaper.turn(SECOND) {
+            last = turn.unwrap_or(SECOND);
+            shaper.charge(Size { bytes: 1_250, packets: 1 }, last);
+        }
+        assert_eq!(last - SECOND, QUEUE_TIME.1);
     }
 
     #[test]
