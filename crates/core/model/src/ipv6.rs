@@ -28,6 +28,12 @@ pub struct FormerSubnet {
     /// When the last of its advertisements has run out, in Unix seconds.
     #[schema(4)]
     pub until: u64,
+    /// How its guests got their addresses.
+    #[schema(5)]
+    pub mode: Option<Ipv6Mode>,
+    /// The MAC of a router that has left it.
+    #[schema(6)]
+    pub router: Option<Mac>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -4,7 +4,7 @@
 //! gaps, in case its device missed that. A restart or a move begins those gaps anew.
 //!
 //! Whatever has ended is withdrawn as often, for as long as a guest could believe it. The network's config lists what
-//! its subnets have ended, so any host can do that. What a port's own edit has ended, only its host at the time knows.
+//! its subnets and routers have ended, so any host can do that. What a port's own edit has ended, only its host at the time knows.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use crate::{
     host::local::dhcpv6::dns_settings,
     pipeline::View,
     ports::Phase,
-    services::ndp::{DnsSettings, RouterAdvertisement},
+    services::ndp::{DnsSettings, PrefixState, RouterAdvertisement},
     tables::Tenant,
     time::{Millis, Time},
 };
@@ -55,7 +55,7 @@ pub fn advertisements(
             sender: router.map_or_else(spare, |it| it.mac),
             is_default: router.is_some(),
             prefix,
-            is_preferred: true,
+            prefix_state: PrefixState::Offered,
             mode,
             mtu,
             dns: dns_settings(tenant, port, &subnet.dns, settings),
@@ -78,11 +78,13 @@ fn of_former_subnets(
         let IpNet::V6(prefix) = former.cidr else { return None };
         let gateway = former.gateway.unwrap_or(former.cidr.network());
         Some(RouterAdvertisement {
-            sender: Mac::of_gateway(ObjectRef { id: port.network, ..id }, gateway),
+            sender: former
+                .router
+                .unwrap_or(Mac::of_gateway(ObjectRef { id: port.network, ..id }, gateway)),
             is_default: false,
             prefix,
-            is_preferred: true,
-            mode: Ipv6Mode::Slaac,
+            prefix_state: PrefixState::Offered,
+            mode: former.mode.unwrap_or(Ipv6Mode::Dhcpv6Stateful),
             mtu: tenant.mtu(port.network)?,
             dns: dns_settings(tenant, port, &former.dns, settings),
             former_dns: DnsSettings::default(),
@@ -99,8 +101,17 @@ fn withdrawal(
 ) -> Option<RouterAdvertisement> {
     let same = current.iter().find(|it| it.prefix == old.prefix);
     // A guest may advertise a subnet that the host no longer does.
-    let is_preferred =
-        view.tenant.ipv6_subnets(view.port).any(|it| it.1.cidr == IpNet::V6(old.prefix));
+    let mut subnets = view.tenant.ipv6_subnets(view.port).map(|it| it.1);
+    let prefix_state = match subnets.find(|it| it.cidr == IpNet::V6(old.prefix)) {
+        None => PrefixState::Ended,
+        Some(it)
+            if old.mode != Ipv6Mode::Dhcpv6Stateful
+                && it.automatic_address(view.port.mac).is_none() =>
+        {
+            PrefixState::NoLongerAutomatic
+        }
+        Some(_) => PrefixState::Unmentioned,
+    };
     let of_sender = || current.iter().filter(|it| it.sender == old.sender);
     let is_default = of_sender().any(|it| it.is_default);
     let mut former_dns = old.dns.clone();
@@ -108,15 +119,17 @@ fn withdrawal(
     if current.iter().any(|it| it.dns.search_list == former_dns.search_list) {
         former_dns.search_list.clear();
     }
-    let has_ended = !is_preferred
+    let has_ended = prefix_state != PrefixState::Unmentioned
         || of_sender().next().is_none()
         || old.is_default && !is_default
         || former_dns != DnsSettings::default();
-    let (mode, mtu) = (same.unwrap_or(old).mode, view.tenant.mtu(view.port.network)?);
+    // SLAAC is the mode that sends a guest to no DHCP server.
+    let (mode, mtu) =
+        (same.map_or(Ipv6Mode::Slaac, |it| it.mode), view.tenant.mtu(view.port.network)?);
     let dns = DnsSettings::default();
     has_ended.then_some(RouterAdvertisement {
         is_default,
-        is_preferred,
+        prefix_state,
         mode,
         mtu,
         dns,

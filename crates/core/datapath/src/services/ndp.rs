@@ -106,8 +106,8 @@ pub struct RouterAdvertisement {
     pub is_default: bool,
     /// The subnet.
     pub prefix: Ipv6Net,
-    /// Without this, the guest is to stop using the prefix.
-    pub is_preferred: bool,
+    /// What it says of that.
+    pub prefix_state: PrefixState,
     /// How the guest gets its address.
     pub mode: Ipv6Mode,
     /// The network's.
@@ -116,6 +116,19 @@ pub struct RouterAdvertisement {
     pub dns: DnsSettings,
     /// What it is to stop using.
     pub former_dns: DnsSettings,
+}
+
+/// What an advertisement says of its prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefixState {
+    /// The guest is to use it.
+    Offered,
+    /// It is to stop.
+    Ended,
+    /// It is to stop using only the address that it has made from it.
+    NoLongerAutomatic,
+    /// Nothing: another advertisement, or the guest's own settings, decide.
+    Unmentioned,
 }
 
 /// RFC 8106's.
@@ -153,15 +166,23 @@ impl RouterAdvertisement {
             Ipv6Mode::Dhcpv6Stateful => (MANAGED | OTHER_SETTINGS, ON_LINK),
         };
         let seconds = |is_alive| if is_alive { ADVERTISED_SECONDS } else { 0 };
-        let lifetime = u32::from(seconds(self.is_preferred)).to_be_bytes();
         let mut message = vec![icmpv6::ROUTER_ADVERTISEMENT, 0, 0, 0, super::TTL, flags];
         message.extend(seconds(self.is_default).to_be_bytes());
         message.extend([0; 8]);
         message.extend([SOURCE_MAC, 1].iter().chain(&self.sender.0));
         message.extend([MTU, 1, 0, 0, 0, 0].iter().chain(&self.mtu.to_be_bytes()));
-        message.extend([PREFIX, 4, self.prefix.prefix_len(), prefix_flags]);
-        message.extend([lifetime, lifetime, [0; 4]].as_flattened());
-        message.extend(self.prefix.network().octets());
+        let prefix = match self.prefix_state {
+            PrefixState::Offered => Some((prefix_flags, ADVERTISED_SECONDS)),
+            PrefixState::Ended => Some((ON_LINK | AUTONOMOUS, 0)),
+            PrefixState::NoLongerAutomatic => Some((AUTONOMOUS, 0)),
+            PrefixState::Unmentioned => None,
+        };
+        if let Some((flags, seconds)) = prefix {
+            let lifetime = u32::from(seconds).to_be_bytes();
+            message.extend([PREFIX, 4, self.prefix.prefix_len(), flags]);
+            message.extend([lifetime, lifetime, [0; 4]].as_flattened());
+            message.extend(self.prefix.network().octets());
+        }
         self.dns.put(&mut message, ADVERTISED_SECONDS);
         self.former_dns.put(&mut message, 0);
         frame((self.sender, self.sender.link_local()), ALL_NODES, &[&message])

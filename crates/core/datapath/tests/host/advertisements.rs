@@ -1,6 +1,6 @@
 //! What an IPv6 guest is told, and that it is told of whatever has ended.
 
-use meshgate_model::{FormerSubnet, Mac, ObjectRef};
+use meshgate_model::{FormerSubnet, Ipv6Mode, Mac, ObjectRef};
 use meshgate_testkit::ipv6_for;
 
 use crate::world::*;
@@ -71,4 +71,43 @@ fn an_ipv6_guest_is_told_its_domain() {
     let client = format!("[{}]:546", mac.link_local());
     world.emit(vm, &udp_frame((mac, servers), &client, "[ff02::1:2]:547", &[11, 0, 0, 1]));
     assert!(world.frames_at(vm).any(|it| it.ends_with(&[&[0, 24, 0, 14], NAME].concat())));
+}
+
+#[test]
+fn a_withdrawal_offers_no_prefix_that_the_host_does_not_advertise() {
+    let mut world = World::dual_stack();
+    let vm = world.vm_of(BLUE, 0, "10.0.0.5");
+    world.forget_frames();
+    world.edit_subnet(World::IPV6_SUBNET, |it| {
+        (it.dhcp, it.address_mode, it.ra_mode) = (false, None, None);
+    });
+    let cidr = net(&format!("{}/64", ipv6_for(ip("10.0.0.0"))));
+    let dns = vec!["fd00::53".parse().unwrap()];
+    let former = FormerSubnet { cidr, dns, until: u64::MAX, ..FormerSubnet::default() };
+    world.edit_network(|it| it.former_subnets.push(former));
+    world.wait(60_000);
+    assert!(matches!(told(&world, vm, NAME_SERVERS)[..], [(0, _), ..]));
+    assert!(told(&world, vm, PREFIX).iter().all(|it| it.0 == 0));
+}
+
+#[test]
+fn an_automatic_address_is_withdrawn_when_its_prefix_comes_back_for_dhcp() {
+    let mut world = World::dual_stack();
+    let vm = world.vm_of(BLUE, 0, "10.0.0.5");
+    world.forget_frames();
+    let mode = Some(Ipv6Mode::Dhcpv6Stateful);
+    world.edit_subnet(World::IPV6_SUBNET, |it| (it.address_mode, it.ra_mode) = (mode, mode));
+    assert!(matches!(told(&world, vm, PREFIX)[..], [(0, _), (65_535, _)]));
+}
+
+#[test]
+fn a_former_router_is_withdrawn_from_its_own_mac() {
+    let mut world = World::dual_stack();
+    let (cidr, mac) = (net(&format!("{}/64", ipv6_for(ip("10.0.0.0")))), Mac([2, 0, 0, 0, 0, 9]));
+    let former = FormerSubnet { cidr, router: Some(mac), until: u64::MAX, ..<_>::default() };
+    world.edit_network(|it| it.former_subnets.push(former));
+    let vm = world.vm_of(BLUE, 0, "10.0.0.5");
+    world.wait(60_000);
+    let lifetimes = world.frames_at(vm).filter(|it| it[6..12] == mac.0).map(|it| [it[60], it[61]]);
+    assert_eq!(lifetimes.max(), Some([0, 0]));
 }

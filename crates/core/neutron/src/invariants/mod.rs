@@ -4,6 +4,7 @@
 //! for others is worked out here, from what has changed. The pass refuses only what is *newly* wrong, so that
 //! a record which is wrong already can still be edited and deleted.
 
+mod former_subnets;
 mod ports;
 mod revisions;
 
@@ -25,6 +26,7 @@ impl Edit<'_> {
             let old = old.as_deref().map(|it| it.resource());
             ports::follow(self, id, old)?;
             lbaas::ports::follow(self, id, old)?;
+            former_subnets::follow(self, id, old);
         }
         sharing::settle(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;

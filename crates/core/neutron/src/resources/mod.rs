@@ -6,7 +6,6 @@ pub mod address_scopes;
 mod collection;
 mod dns;
 pub mod floating_ips;
-mod former_subnets;
 pub mod forwardings;
 pub mod groups;
 pub mod lbaas;

@@ -197,7 +197,6 @@ pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
     subnet.object.public_pools =
         is_external.then(|| meshgate_model::PublicPools { ranges: pools.collect() });
     uplink::attach(edit, id, &mut subnet);
-    super::former_subnets::note(edit, id, Some(&subnet.object));
     edit.put(id, subnet);
 }
 
@@ -348,7 +347,6 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
 
 /// Deletes an unused subnet, and gives its range back to its pool.
 pub fn remove(edit: &mut Edit<'_>, id: Id) {
-    super::former_subnets::note(edit, id, None);
     if let Some((pool, cidr)) =
         edit.get(id).and_then(|it: &Subnet| Some((it.shared_origin?, it.object.cidr)))
     {
