@@ -1,7 +1,10 @@
 //! A packet in either direction passes only while the config allows its connection at both ends: by the
 //! sender's version when it left, and by the receiver's when it came.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddrV4,
+};
 
 use meshgate_model::{ObjectRef, Version};
 
@@ -30,6 +33,8 @@ pub struct End {
 pub struct Verdicts {
     /// By mark.
     senders: BTreeMap<usize, End>,
+    /// The tuples for which a server's host has opened a flow, whether or not its guest was there.
+    opened: BTreeSet<(ObjectRef, Protocol, SocketAddrV4, SocketAddrV4)>,
 }
 
 impl Verdicts {
@@ -39,7 +44,7 @@ impl Verdicts {
     }
 
     pub fn arrived(
-        &self,
+        &mut self,
         (arrival, host, relation): (&Arrival, usize, Relation),
         cloud: (&History, &Order),
         coverage: &mut Coverage,
@@ -87,7 +92,9 @@ impl Verdicts {
             let version = client.version.max(server.version);
             let [client, server] = [client, server].map(|it| Some(End { version, ..it }));
             require!(allows(client, cloud, may_call), "stale-sender", "{}", denied(client));
-            let is_open = connection.callee.is_some() || connection.is_replaced;
+            let is_open = server.is_some_and(|it| {
+                !self.opened.insert((it.vm, packet.protocol, packet.from, packet.to))
+            });
             require!(
                 is_open || allows(server, cloud, may_answer),
                 "stale-receiver",
