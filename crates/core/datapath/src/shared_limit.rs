@@ -2,6 +2,7 @@
 //!
 //! Each host shapes its own packets to a *share* of the limit. It reports its use to every gateway, each of which
 //! answers with a max-min fair share. The host takes the least, so no gateway is special, and none saves anything.
+//! While a host misses some gateway's answers, the others pass its reports on.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -54,6 +55,9 @@ pub struct LimitUse {
     pub elapsed_us: u32,
     #[schema(4)]
     pub share: Share,
+    /// Some gateway may not hear this host.
+    #[schema(5)]
+    pub misses_a_gateway: bool,
 }
 
 /// A host's side, for one limit.
@@ -69,6 +73,7 @@ impl Reporter {
         &mut self,
         limit: LimitId,
         shaper: &mut Shaper,
+        gateways: usize,
         now: Duration,
     ) -> Option<LimitUse> {
         let elapsed = now.checked_sub(self.reported_at).filter(|&it| it >= REPORT_GAP)?;
@@ -77,7 +82,8 @@ impl Reporter {
         self.reported_at = now;
         self.answers.values_mut().for_each(|it| it.1 += 1);
         self.answers.retain(|_, it| it.1 <= MISSED_REPORTS);
-        Some(LimitUse { limit, used_us, elapsed_us: micros(elapsed), share: shaper.share() })
+        let (share, misses_a_gateway) = (shaper.share(), self.answers.len() < gateways);
+        Some(LimitUse { limit, used_us, elapsed_us: micros(elapsed), share, misses_a_gateway })
     }
 
     pub fn hear(&mut self, gateway: HostId, share: Share, shaper: &mut Shaper) {
@@ -109,6 +115,22 @@ impl Arbiter {
         report: LimitUse,
         now: Duration,
     ) -> Option<Share> {
+        Some(self.account(tenant, report.limit, now)?.answer(host, report, now))
+    }
+
+    /// Takes a report that another gateway has passed on. It may have come here too, so its use is not counted.
+    pub fn overhear(
+        &mut self,
+        (tenant, host): (TenantId, HostId),
+        report: LimitUse,
+        now: Duration,
+    ) {
+        if let Some(account) = self.account(tenant, report.limit, now) {
+            account.note_demand(host, report, now);
+        }
+    }
+
+    fn account(&mut self, tenant: TenantId, limit: LimitId, now: Duration) -> Option<&mut Account> {
         if now >= self.sweep_at {
             self.sweep_at = now + MAX_REPORT_AGE;
             self.tenants.retain(|_, limits| {
@@ -117,16 +139,14 @@ impl Arbiter {
             });
         }
         let limits = self.tenants.entry(tenant).or_default();
-        (limits.len() < MAX_LIMITS || limits.contains_key(&report.limit))
-            .then(|| limits.entry(report.limit).or_default().answer(host, report, now))
+        (limits.len() < MAX_LIMITS || limits.contains_key(&limit))
+            .then(|| limits.entry(limit).or_default())
     }
 }
 
 impl Account {
     fn answer(&mut self, host: HostId, report: LimitUse, now: Duration) -> Share {
-        let [used, elapsed] =
-            [report.used_us, report.elapsed_us].map(|it| Duration::from_micros(it.into()));
-        let part = |time: Duration, of| (time.div_duration_f64(of) * f64::from(WHOLE)) as Share;
+        let used = Duration::from_micros(report.used_us.into());
         let unpaid = self.paid_at.max(now.saturating_sub(FORGIVEN)) + used;
         self.paid_at = unpaid.min(now + REPAYMENT * 3 / 4);
         let mut left = WHOLE - part(self.paid_at.saturating_sub(now), REPAYMENT);
@@ -140,12 +160,22 @@ impl Account {
                 (left, takers) = (left - demand, takers - 1);
             }
         }
+        self.note_demand(host, report, now);
+        left / takers
+    }
+
+    fn note_demand(&mut self, host: HostId, report: LimitUse, now: Duration) {
+        let [used, elapsed] =
+            [report.used_us, report.elapsed_us].map(|it| Duration::from_micros(it.into()));
         // A host that uses nearly all of its share may want any amount.
         let demand =
             Some(part(used, elapsed)).filter(|&it| it < report.share / 10 * 9).unwrap_or(WHOLE);
         self.demands.insert(host, (demand, now + (elapsed * MISSED_REPORTS).min(MAX_REPORT_AGE)));
-        left / takers
     }
+}
+
+fn part(time: Duration, of: Duration) -> Share {
+    (time.div_duration_f64(of) * f64::from(WHOLE)) as Share
 }
 
 #[cfg(test)]
@@ -176,7 +206,7 @@ mod tests {
                     shaper.charge(Size { bytes: 100, packets: 1 }, turn.unwrap_or(now));
                     *passed += u64::from(ms >= 5_000);
                 }
-                let Some(report) = reporter.take_report(LimitId::default(), shaper, now) else {
+                let Some(report) = reporter.take_report(LimitId::default(), shaper, 2, now) else {
                     continue;
                 };
                 for (id, gateway) in (0..).zip(&mut gateways) {
@@ -186,6 +216,24 @@ mod tests {
             }
         }
         hosts.into_iter().map(|it| it.2 / 10).collect()
+    }
+
+    #[test]
+    fn hosts_that_reach_different_gateways_share_one_limit() {
+        let mut sides: [(Shaper, Reporter, Arbiter); 2] = Default::default();
+        for turn in 20..60 {
+            let (own, now) = (turn % 2, REPORT_GAP / 2 * turn as u32);
+            let (host, (shaper, reporter, gateway)) =
+                ((TenantId(1), HostId(own as u64)), &mut sides[own]);
+            shaper
+                .set_limits(Limits { packets: Limit { rate: 10, burst: 0 }, ..Limits::default() });
+            shaper.charge(Size { bytes: 0, packets: u64::from(shaper.share()) / 1_000 }, now);
+            let report = reporter.take_report(LimitId::default(), shaper, 2, now).unwrap();
+            reporter.hear(HostId(own as u64), gateway.answer(host, report, now).unwrap(), shaper);
+            assert!(report.misses_a_gateway);
+            sides[1 - own].2.overhear(host, report, now);
+        }
+        assert_eq!(sides.map(|it| it.0.share()), [WHOLE / 2; 2]);
     }
 
     #[track_caller]

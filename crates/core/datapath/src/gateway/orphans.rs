@@ -9,8 +9,8 @@ use std::{
     net::{IpAddr, Ipv4Addr, SocketAddrV4},
 };
 
-use meshgate_model::{HostRef, ObjectRef};
-use meshgate_schema::{Message, Schema};
+use meshgate_model::ObjectRef;
+use meshgate_schema::Schema;
 use meshgate_wire::{
     packet::{Ip, Transport},
     stream::Update,
@@ -171,18 +171,7 @@ impl Gateway {
     fn spread(&mut self, orphans: &[Orphan], now: Time, sink: &mut impl GatewaySink) {
         for flows in orphans.chunks(PER_MESSAGE) {
             self.orphans.note(flows, now);
-            let (message, me) =
-                (DetourMessage::Orphans { flows: flows.to_vec() }.encode(), self.id());
-            for (id, tunnel) in
-                self.config.gateways.clone().into_iter().filter(|it| Some(it.0) != me)
-            {
-                let _ = self.send_sealed(
-                    HostRef { id, tunnel },
-                    DetourMessage::header(),
-                    &message,
-                    sink,
-                );
-            }
+            self.tell_gateways(&DetourMessage::Orphans { flows: flows.to_vec() }, sink);
         }
     }
 }

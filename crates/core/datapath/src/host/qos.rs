@@ -227,9 +227,12 @@ impl Executor {
         let (shaper, reporter) = &mut user.ways[limit.direction as usize];
         if !found.is_shared {
             shaper.set_share(None);
-        } else if let Some(report) =
-            reporter.take_report(limit, shaper, self.output.admission.now())
-        {
+        } else if let Some(report) = reporter.take_report(
+            limit,
+            shaper,
+            self.config.fleet.gateways.len(),
+            self.output.admission.now(),
+        ) {
             let message = Message::LimitUse(report);
             for (&id, &tunnel) in &self.config.fleet.gateways {
                 self.output.state_message(

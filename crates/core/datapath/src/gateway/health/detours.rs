@@ -67,6 +67,16 @@ pub(in crate::gateway) enum DetourMessage {
         #[schema(1)]
         flows: Vec<crate::gateway::orphans::Orphan>,
     },
+    /// The report of a host that misses some gateway.
+    #[schema(4)]
+    LimitUse {
+        #[schema(1)]
+        tenant: TenantId,
+        #[schema(2)]
+        host: HostId,
+        #[schema(3)]
+        report: Option<crate::shared_limit::LimitUse>,
+    },
     #[schema(unknown)]
     Unknown,
 }

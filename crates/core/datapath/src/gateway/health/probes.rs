@@ -78,11 +78,28 @@ impl Gateway {
             self.send_to_peer(host, me, PeeringMessage::Request(request), sink);
         }
         for hosts in sought.chunks(MAX_SOUGHT) {
-            let seek = DetourMessage::Seek { hosts: hosts.to_vec() }.encode();
-            for (id, tunnel) in self.config.gateways.clone().into_iter().filter(|it| it.0 != me) {
-                let _ =
-                    self.send_sealed(HostRef { id, tunnel }, DetourMessage::header(), &seek, sink);
-            }
+            self.tell_gateways(&DetourMessage::Seek { hosts: hosts.to_vec() }, sink);
+        }
+    }
+
+    pub(in crate::gateway) fn pass_on_use(
+        &mut self,
+        (tenant, host): (TenantId, HostId),
+        report: crate::shared_limit::LimitUse,
+        sink: &mut impl GatewaySink,
+    ) {
+        self.tell_gateways(&DetourMessage::LimitUse { tenant, host, report: Some(report) }, sink);
+    }
+
+    pub(in crate::gateway) fn tell_gateways(
+        &mut self,
+        message: &DetourMessage,
+        sink: &mut impl GatewaySink,
+    ) {
+        let (me, payload) = (self.id(), message.encode());
+        for (id, tunnel) in self.config.gateways.clone().into_iter().filter(|it| Some(it.0) != me) {
+            let _ =
+                self.send_sealed(HostRef { id, tunnel }, DetourMessage::header(), &payload, sink);
         }
     }
 
@@ -111,6 +128,9 @@ impl Gateway {
             }
             DetourMessage::Orphans { flows } => {
                 self.orphans.note(&flows, crate::gateway::queues::millis(now))
+            }
+            DetourMessage::LimitUse { tenant, host, report } => {
+                report.into_iter().for_each(|it| self.limits.overhear((tenant, host), it, now));
             }
             DetourMessage::Unknown => {}
         }
