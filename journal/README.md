@@ -18,6 +18,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, what each family costs, and judges for both.
 - [load-balancers](load-balancers.md): who picks a member, how a gateway finds a connection again, and leases for health.
+- [udp-claims](udp-claims.md): how a balanced UDP flow keeps its member, and where none can.
 
 **The main job**
 

@@ -1,6 +1,7 @@
 //! A model of the rules by which NAT state follows a guest, and a search of all its states within
 //! bounds. It runs none of the datapath's code. The README has the rules and the results.
 
+pub mod claims;
 pub mod replays;
 mod search;
 mod setup;

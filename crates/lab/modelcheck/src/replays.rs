@@ -3,9 +3,7 @@
 //! The network keeps all that was ever sent, and may deliver any of it at any time. No rule about a packet's
 //! age is modelled, since those only refuse more.
 
-use std::{hash::BuildHasher, iter::successors};
-
-use foldhash::{HashSet, quality::FixedState};
+use crate::search::{Offer, shortest_history};
 
 /// How many sequences one tick of a clock is worth.
 const TICK: i8 = 8;
@@ -138,33 +136,11 @@ struct World {
 
 /// Returns how many states it has reached, and a shortest history in which a packet is taken twice.
 pub fn search(setup: &Setup) -> (usize, Option<Vec<Step>>) {
-    let (mut seen, hasher) = (HashSet::default(), FixedState::default());
-    let mut came_by = vec![(0, Step::Reboot)];
-    let mut level = vec![(0, World::default())];
-    while !level.is_empty() {
-        for (index, world) in std::mem::take(&mut level) {
-            if world.is_wrong {
-                let back = successors(Some(index), |&it: &usize| Some(came_by[it].0));
-                let mut steps =
-                    Vec::from_iter(back.take_while(|&it| it > 0).map(|it| came_by[it].1));
-                steps.reverse();
-                return (came_by.len(), Some(steps));
-            }
-            world.steps(setup, &mut |step, change| {
-                let mut next = world.clone();
-                change(&mut next);
-                if seen.insert(hasher.hash_one(&next)) {
-                    level.push((came_by.len(), next));
-                    came_by.push((index, step));
-                }
-            });
-        }
-    }
-    (came_by.len(), None)
+    shortest_history(|it: &World| it.is_wrong, |world, step| world.steps(setup, step))
 }
 
 impl World {
-    fn steps(&self, setup: &Setup, step: &mut impl FnMut(Step, &dyn Fn(&mut Self))) {
+    fn steps(&self, setup: &Setup, step: Offer<Step, Self>) {
         let rates = u8::from(!setup.clock.0) as i8..=1 + i8::from(setup.clock.1);
         for senders in rates.filter(|_| self.now < setup.ticks * TICK) {
             let tick = |w: &mut Self| (w.now, w.clock) = (w.now + TICK, w.clock + senders * TICK);

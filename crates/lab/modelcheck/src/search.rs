@@ -1,6 +1,10 @@
 //! Visits every order of events within a budget, breadth first.
 
-use std::{fmt, hash::BuildHasher, iter::successors};
+use std::{
+    fmt,
+    hash::{BuildHasher, Hash},
+    iter::successors,
+};
 
 use foldhash::{HashMap, HashSet, quality::FixedState};
 
@@ -75,6 +79,38 @@ pub fn search(setup: &Setup) -> Outcome {
         }
     }
     Outcome { states: came_by.len(), failure: None }
+}
+
+/// Takes a step that a world allows, and what that does to it.
+pub type Offer<'a, S, W> = &'a mut dyn FnMut(S, &dyn Fn(&mut W));
+
+/// The same search for a model that keeps its own bounds. Returns how many states it has reached, and the steps to a wrong one.
+pub fn shortest_history<S: Copy, W: Clone + Default + Hash>(
+    is_wrong: impl Fn(&W) -> bool,
+    steps: impl Fn(&W, Offer<S, W>),
+) -> (usize, Option<Vec<S>>) {
+    let (mut seen, hasher) = (HashSet::default(), FixedState::default());
+    let mut came_by: Vec<Option<(usize, S)>> = vec![None];
+    let mut level = vec![(0, W::default())];
+    while !level.is_empty() {
+        for (index, world) in std::mem::take(&mut level) {
+            if is_wrong(&world) {
+                let back = successors(came_by[index], |it| came_by[it.0]);
+                let mut steps = Vec::from_iter(back.map(|it| it.1));
+                steps.reverse();
+                return (came_by.len(), Some(steps));
+            }
+            steps(&world, &mut |step, change| {
+                let mut next = world.clone();
+                change(&mut next);
+                if seen.insert(hasher.hash_one(&next)) {
+                    level.push((came_by.len(), next));
+                    came_by.push(Some((index, step)));
+                }
+            });
+        }
+    }
+    (came_by.len(), None)
 }
 
 impl fmt::Display for Outcome {

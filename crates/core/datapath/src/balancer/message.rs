@@ -2,14 +2,14 @@
 
 use std::net::SocketAddr;
 
-use meshgate_model::{HostRef, Id, Mac};
+use meshgate_model::{HostRef, Id, Mac, Version};
 use meshgate_schema::Schema;
-use meshgate_wire::packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport};
-
-use crate::{
-    slab::Slot,
-    time::{Millis, Time},
+use meshgate_wire::{
+    packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport},
+    tunnel::End,
 };
+
+use crate::time::Millis;
 
 /// No guest's unicast frame is for a MAC that begins like this.
 const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
@@ -78,39 +78,6 @@ impl Connection {
     }
 }
 
-/// A VM whose host asks for its flows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct Client {
-    #[schema(1)]
-    pub port: Id,
-    /// When its stay on that host began. It tells the answer from one for an earlier stay.
-    #[schema(2)]
-    pub stay: Time,
-}
-
-/// The flows of datagrams that a member has from one VM or the outside, in one part of its host's flow table.
-#[derive(Clone, Debug, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct Listed {
-    #[schema(1)]
-    pub member: Id,
-    #[schema(2)]
-    pub first: Slot,
-    /// Where the next part begins, if there is one.
-    #[schema(3)]
-    pub next: Option<Slot>,
-    #[schema(4)]
-    pub connections: Vec<Connection>,
-    #[schema(5)]
-    pub client: Option<Client>,
-}
-
-impl Listed {
-    /// So many of IPv6 fit in a message.
-    pub const MAX_CONNECTIONS: usize = 23;
-}
-
 /// One member's question to another: how much of a listener's connection limit do you hold?
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
@@ -154,8 +121,8 @@ pub struct HeldShare {
     pub bounds: Vec<(Id, u32)>,
 }
 
-/// A gateway's question whether a member has a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+/// The question whether a member has a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct Seek {
     #[schema(1)]
@@ -169,9 +136,106 @@ pub struct Seek {
     pub sequence: Option<u32>,
     #[schema(5)]
     pub acknowledgement: Option<u32>,
+    /// The port that a flow of datagrams comes from, unless it is from the outside.
+    #[schema(6)]
+    pub client: Option<Id>,
+    /// If that is the claim of `member` itself, this is for a witness.
+    #[schema(7)]
+    pub claim: Option<Claiming>,
+}
+
+/// A member wants a lease on a flow of datagrams.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Claiming {
+    #[schema(1)]
+    pub member: Id,
+    /// It tells the answer from one to an earlier claim.
+    #[schema(2)]
+    pub nonce: u64,
+    /// That of its host's config.
+    #[schema(3)]
+    pub version: Version,
+    /// It does not have the flow yet.
+    #[schema(4)]
+    pub is_new: bool,
+    /// For a witness: has the monitor taken these out?
+    #[schema(5)]
+    pub suspects: Vec<Id>,
+    /// For another member: give up your claim, and the flow too if it still has this [stamp](Held::stamp).
+    #[schema(6)]
+    pub evicts: Option<u32>,
+}
+
+/// A claim that an agent has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Note {
+    #[schema(1)]
+    pub member: Id,
+    #[schema(2)]
+    pub version: Version,
+    #[schema(3)]
+    pub age: Millis,
+}
+
+/// A member's last lease on a flow that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Held {
+    /// It differs from that of the next.
+    #[schema(1)]
+    pub stamp: u32,
+    #[schema(2)]
+    pub age: Millis,
+}
+
+/// The answer to a claim, from a witness or another member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Evidence {
+    #[schema(1)]
+    pub nonce: u64,
+    /// It has forgotten nothing of any flow that may be alive.
+    #[schema(2)]
+    pub is_whole: bool,
+    #[schema(3)]
+    pub notes: Vec<Note>,
+    /// The last edit of the tenant's balancers that it has.
+    #[schema(4)]
+    pub edited: Version,
+    /// From a witness: its verdict on each suspect that it has one on.
+    #[schema(5)]
+    pub are_out: Vec<(Id, bool)>,
+    /// From a gateway: a digest of all that it knows.
+    #[schema(6)]
+    pub gateways: u64,
+    /// From a member.
+    #[schema(7)]
+    pub held: Option<Held>,
 }
 
 impl Seek {
+    /// For the flow of datagrams that comes from that port with that tuple.
+    pub fn datagrams(asker: HostRef, member: Id, (client, tuple): (Id, FlowKey)) -> Self {
+        let (connection, client) =
+            (tuple.into(), Some(client).filter(|&it| it != End::OUTSIDE.port));
+        Self {
+            asker,
+            member,
+            connection,
+            sequence: None,
+            acknowledgement: None,
+            client,
+            claim: None,
+        }
+    }
+
+    /// Undoes [`datagrams`](Self::datagrams).
+    pub fn flow(&self) -> (Id, FlowKey) {
+        (self.client.unwrap_or(End::OUTSIDE.port), self.connection.key())
+    }
+
     /// As much of the client's packet as the question has.
     pub fn transport(&self) -> Transport {
         self.sequence.map_or(Transport::Other, |sequence| {
@@ -190,21 +254,26 @@ impl Seek {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::migration::Message;
+    use crate::{
+        balancer::{claim::MAX_SUSPECTS, notes::MAX_CLAIMANTS},
+        migration::Message,
+    };
 
     #[test]
-    fn the_longest_list_fits_in_a_message() {
-        let end = "[ffff::ffff]:65535".parse().unwrap();
-        let connections =
-            vec![Connection { protocol: 255, client: end, service: end }; Listed::MAX_CONNECTIONS];
-        let client = Some(Client { port: Id(u64::MAX), stay: Time(u64::MAX) });
-        let listed = Listed {
-            member: Id(u64::MAX),
-            first: Slot::MAX,
-            next: Some(Slot::MAX),
-            connections,
-            client,
-        };
-        assert!(Message::Listed(listed).encode().len() <= Message::MAX_BYTES);
+    fn the_longest_evidence_fits_in_a_message() {
+        let (end, member) = ("[ffff::ffff]:65535".parse().unwrap(), Id(u64::MAX));
+        let (version, age) = (Version(u64::MAX), Millis(u64::MAX));
+        let evidence = Some(Box::new(Evidence {
+            nonce: u64::MAX,
+            is_whole: true,
+            notes: vec![Note { member, version, age }; MAX_CLAIMANTS],
+            edited: version,
+            are_out: vec![(member, true); MAX_SUSPECTS],
+            gateways: u64::MAX,
+            held: Some(Held { stamp: u32::MAX, age }),
+        }));
+        let connection = Connection { protocol: 255, client: end, service: end };
+        let answer = Message::Sought { member, connection, is_here: true, evidence };
+        assert!(answer.encode().len() <= Message::MAX_BYTES);
     }
 }

@@ -14,13 +14,10 @@ use meshgate_model::{Id, Member, Monitor, Pool};
 use meshgate_wire::packet::FlowKey;
 
 use super::{
-    Health, RollCall,
+    Health,
     spread::{Spread, mix},
 };
-use crate::{
-    slab::Slot,
-    time::{Millis, Time},
-};
+use crate::time::{Millis, Time};
 
 /// A question that has no answer is repeated after this.
 pub const ASK_GAP: Millis = Millis(50);
@@ -76,8 +73,6 @@ pub struct PoolTable {
     left_out: BTreeSet<(Time, Id)>,
     /// When those were last asked together, because leases had ended, and who has yet to answer.
     recalled: (Time, BTreeSet<Id>),
-    /// A gateway's question for the flows of datagrams that members had before it could be told of them.
-    pub listing: RollCall<Slot>,
 }
 
 impl PoolTable {
@@ -118,15 +113,8 @@ impl PoolTable {
         self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)
     }
 
-    /// See [`RollCall::poll`] and [`RollCall::insist`].
-    pub fn poll_listing(&mut self, insists: bool, now: Time) -> Vec<(Id, Slot)> {
-        let after =
-            |id| Some(*self.members.range((Bound::Excluded(id), Bound::Unbounded)).next()?.0);
-        if insists { self.listing.insist(after, now) } else { self.listing.poll(after, now) }
-    }
-
-    /// The port whose flows a chooser must know. `None` if datagrams leave that member anyway.
-    pub fn port_to_list(&self, member: Id) -> Option<Id> {
+    /// `None` if they leave that member.
+    pub fn port_that_keeps_datagrams(&self, member: Id) -> Option<Id> {
         self.member(member).filter(|it| it.up && !self.is_out(member))?.port
     }
 
@@ -137,6 +125,14 @@ impl PoolTable {
                 .members
                 .get(&id)
                 .is_some_and(|it| !matches!(it.1.heard, Heard::Nothing | Heard::Healthy))
+    }
+
+    /// Whether each of these members is out. One that has yet to answer is left out, and so is a verdict that has run out.
+    pub fn verdicts(&self, members: &[Id], now: Time) -> Vec<(Id, bool)> {
+        let is_known = |id: &&Id| {
+            self.monitor().is_none() || self.members.get(id).is_none_or(|it| now < it.1.until)
+        };
+        members.iter().filter(is_known).map(|&id| (id, self.is_out(id))).collect()
     }
 
     /// Whether [`poll`](Self::poll) has anyone to ask, for a connection that has this member.
@@ -340,9 +336,6 @@ impl PoolTable {
         if let Some(member) = member {
             let checked = |it: &Member| (it.port, it.monitor_address, it.monitor_port);
             let kept = old.as_ref().filter(|old| checked(&old.0) == checked(&member));
-            if old.as_ref().is_none_or(|old| (old.0.port, old.0.up) != (member.port, member.up)) {
-                self.listing.add(id);
-            }
             self.by_endpoint.insert((member.address, member.protocol_port, id));
             self.members.insert(id, (member, kept.map(|it| it.1).unwrap_or_default()));
             self.index(id, true);

@@ -44,11 +44,6 @@ impl<T: Copy + Default> RollCall<T> {
         let silent =
             self.open.extract_if(.., |_, it| it.unanswered >= MAX_UNANSWERED && it.ask_at <= now);
         self.passed_over.extend(silent.map(|it| it.0));
-        self.insist(after, now)
-    }
-
-    /// The same, but nobody is passed over.
-    pub fn insist(&mut self, after: impl Fn(Id) -> Option<Id>, now: Time) -> Vec<(Id, T)> {
         while !self.is_over
             && self.open.len() < WINDOW
             && let Some(next) = after(self.reached)
@@ -71,18 +66,5 @@ impl<T: Copy + Default> RollCall<T> {
         T: PartialEq,
     {
         self.open.extract_if(member..=member, |_, it| it.about == about).next().is_some()
-    }
-
-    /// That member has joined, perhaps too late for its turn.
-    pub fn add(&mut self, member: Id) {
-        self.is_over = false;
-        if member <= self.reached {
-            self.ask_again(member, T::default());
-        }
-    }
-
-    /// Its answer has left more to ask.
-    pub fn ask_again(&mut self, member: Id, about: T) {
-        self.open.insert(member, Question { about, ..Question::default() });
     }
 }

@@ -1,15 +1,90 @@
-//! How many connections each member of a load balancer has open, without reading the table.
+//! What the table keeps for load balancers: each member's count of open connections, and the lease of a flow of datagrams.
 
 use std::net::IpAddr;
 
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, hash_map::Entry};
+use meshgate_model::Id;
+use meshgate_wire::packet::protocol;
 
 use super::{
-    Flow, NatKind, PortIndex, State,
+    Flow, FlowTable, Found, NatKind, PortIndex, State,
     live::{LiveCounts, add},
 };
-use crate::time::Time;
+use crate::time::{Millis, Time};
+
+/// This and a [`Pick`] are kept in the word that TCP uses for sequence numbers.
+const HAS_LEASE: u32 = 1;
+
+/// Why a client's flow of datagrams has its member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pick {
+    /// Its host has picked, and knew of every earlier pick.
+    Sure = 0,
+    /// It may have lacked one.
+    Guessed = 2,
+    /// A member's host has said so.
+    Told = 3,
+}
+
+impl Flow {
+    /// Whether it is a member's, and needs a [lease](crate::balancer::LEASE).
+    #[inline(always)]
+    pub fn is_balanced_datagram(&self) -> bool {
+        self.nat == Some(NatKind::Balanced) && self.protocol() != protocol::TCP
+    }
+
+    /// The same flow, with a lease that began then by the machine's clock.
+    #[must_use]
+    pub fn leased_at(mut self, uptime: Time) -> Self {
+        (self.proto.awaited, self.proto.expected) = (HAS_LEASE, uptime.0 as u32);
+        self
+    }
+
+    pub fn lease_stamp(&self) -> u32 {
+        self.proto.expected
+    }
+
+    /// How long ago its last lease began.
+    pub fn age_of_lease(&self, uptime: Time) -> Option<Millis> {
+        let age = (uptime.0 as u32).wrapping_sub(self.lease_stamp()).cast_signed();
+        (self.proto.awaited == HAS_LEASE).then(|| Millis(age.max(0).cast_unsigned().into()))
+    }
+
+    /// Dates its lease from `changed`, which stays true on another host, or back by the machine's clock.
+    #[must_use]
+    pub fn with_lease_flipped(mut self, now: Time, uptime: Time) -> Self {
+        if self.is_balanced_datagram() && self.proto.awaited == HAS_LEASE {
+            let changed = uptime.0.wrapping_sub(now.0).wrapping_add(self.changed.0);
+            self.proto.expected = (changed as u32).wrapping_sub(self.proto.expected);
+        }
+        self
+    }
+
+    pub fn pick(&self) -> Pick {
+        let is_its =
+            |it: &Pick| self.protocol() != protocol::TCP && self.proto.awaited == *it as u32;
+        [Pick::Guessed, Pick::Told].into_iter().find(is_its).unwrap_or(Pick::Sure)
+    }
+
+    /// The same flow of a client, to that member.
+    #[must_use]
+    pub fn with_pick(mut self, member: Id, pick: Pick) -> Self {
+        if self.protocol() != protocol::TCP {
+            self.proto.awaited = pick as u32;
+        }
+        Self { peer: member, ..self }
+    }
+}
+
+impl FlowTable {
+    /// Ends a flow that another member has taken. The guest may go on sending, so its tuple stays reserved.
+    pub fn give_up(&mut self, found @ Found { flow, .. }: Found, now: Time) {
+        self.remove(found);
+        let taker = Flow { reply: flow.original.reversed(), ..flow };
+        flow.reservation_beside(&taker).into_iter().for_each(|it| _ = self.open_flow(&it, now));
+    }
+}
 
 /// What the flows that are counted together have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

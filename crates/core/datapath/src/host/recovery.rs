@@ -125,7 +125,7 @@ pub fn after(
             if local.expects_flows(host.now) {
                 return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoMember));
             }
-            if let Some(wait) = balancer::await_lists(host, local, flow, effects) {
+            if let Some(wait) = balancer::check_pick(host, local, flow, effects) {
                 return Some(wait);
             }
             new
@@ -151,6 +151,11 @@ pub fn after(
         && let Some(verdict) = balancer::check_return(host, local, flow, effects)
     {
         return Some(verdict);
+    }
+    if flow.is_balanced_datagram()
+        && let Some(wait) = balancer::check_claim(host, local, ct_state, effects)
+    {
+        return Some(wait);
     }
     let refusal = match source {
         _ if !local.may_use(flow) => DropReason::Unconfirmed,

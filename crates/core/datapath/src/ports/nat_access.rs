@@ -5,7 +5,7 @@ use meshgate_wire::{packet::protocol, tunnel::Stamp};
 
 use super::LocalPort;
 use crate::{
-    conntrack::{Coverage, Flow, NatTable},
+    conntrack::{Coverage, Flow, NatTable, Ownership},
     pipeline::Missing,
     recovery::WHOLE_AFTER,
     time::{Millis, Time},
@@ -69,8 +69,31 @@ impl LocalPort {
 
     /// Whether load balancers may have brought it live flows of datagrams that are lost, or still on an earlier host.
     pub fn may_lack_balanced(&self, now: Time) -> bool {
-        (now < self.knows_balanced_from() || !self.ownership().is_imported)
-            && !self.picks().have_expired(now)
+        let may_have_lost = now < self.knows_balanced_from() && !self.is_stopped();
+        (may_have_lost || !self.ownership().is_imported) && !self.has_stayed_long(now)
+    }
+
+    /// Whether its guest runs nowhere: its last run has ended here, or it has yet to have one.
+    fn is_stopped(&self) -> bool {
+        let Some(port) = self.config.as_ref().filter(|it| it.prepared.is_none()) else {
+            return false;
+        };
+        let is_first_host = port.detail.as_ref().is_some_and(|it| it.previous.is_empty());
+        let is_last = |it: NatTable| it.has_met_guest && !it.is_frozen && !it.is_attached;
+        let Ownership { table, expects_guest, .. } = *self.ownership();
+        self.attachment().guest().is_none()
+            && table.map_or(is_first_host && expects_guest, |it| is_last(it) && !expects_guest)
+    }
+
+    /// Whether every flow of datagrams has expired that has had no packet during this stay.
+    pub fn has_stayed_long(&self, now: Time) -> bool {
+        now >= self.stay_began() + WHOLE_AFTER
+    }
+
+    /// Whether its guest may have live flows of datagrams to load balancers that this host lacks.
+    #[inline]
+    pub fn may_lack_picks(&self, now: Time) -> bool {
+        !self.has_stayed_long(now) && !self.has_every_flow()
     }
 
     /// Whether it has lost no flow since its guest's boot.

@@ -27,9 +27,12 @@ pub fn admits_anyone(member: &Member) -> bool {
     member.protocol_port == OPEN_PORT
 }
 
-/// With no members yet. Half of the pools for TCP have a monitor, and a third of all go by load.
+/// With no members yet. Half of the pools have a monitor, and a third go by load.
 fn tree(port: ObjectRef, random: &mut SmallRng) -> Value {
-    let monitor = random.random::<bool>().then(|| json!({"type": "TCP", "delay": 1, "timeout": 1, "max_retries": 1, "max_retries_down": 1}));
+    let is_monitored = random.random::<bool>();
+    let monitor = |kind: &str| {
+        is_monitored.then(|| json!({"type": kind, "delay": 1, "timeout": 1, "max_retries": 1, "max_retries_down": 1}))
+    };
     let algorithm = if port.id.0.is_multiple_of(3) { "LEAST_CONNECTIONS" } else { "ROUND_ROBIN" };
     let listener = |(protocol, monitor): (&str, Option<Value>)| {
         let limit = if protocol == "TCP" && port.id.0 % 4 == 1 { LIMIT } else { -1 };
@@ -37,7 +40,7 @@ fn tree(port: ObjectRef, random: &mut SmallRng) -> Value {
             json!({"protocol": protocol, "lb_algorithm": algorithm, "healthmonitor": monitor});
         json!({"protocol": protocol, "protocol_port": VIP.port(), "default_pool": pool, "connection_limit": limit})
     };
-    let listeners = [("TCP", monitor), ("UDP", None)].map(listener);
+    let listeners = [("TCP", monitor("TCP")), ("UDP", monitor("UDP-CONNECT"))].map(listener);
     json!({"loadbalancer": {"vip_port_id": port.uuid().to_string(), "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})
 }
 

@@ -121,22 +121,28 @@ impl World {
     /// A guest answers a health check. In the storm, one in eight fails. `None` for any other packet.
     pub(super) fn answer_check(&mut self, agent: usize, vm: ObjectRef, bytes: &[u8]) -> Option<()> {
         // Every packet of a user has a mark after its headers. A host's keepalive has none, and gets no answer.
-        let check = (bytes.len() == 40 && (bytes[0], bytes[9]) == (0x45, Protocol::Tcp as u8))
-            .then(|| Packet::parse([bytes]))?;
+        let (_, protocol) =
+            [(40, Protocol::Tcp), (28, Protocol::Udp)].into_iter().find(|&(length, it)| {
+                bytes.len() == length && (bytes[0], bytes[9]) == (0x45, it as u8)
+            })?;
+        let check = Packet::parse([bytes]);
         if !self.guests.can_talk(vm) {
             self.checks.silent_at.insert(vm, self.io.now);
-        } else if let Kind::Tcp(flags, sequence, _) = &check.kind
-            && flags == "S"
+        } else if !matches!(&check.kind, Kind::Tcp(flags, ..) if flags != "S")
             && let Some(port) =
                 self.history.port(vm).filter(|_| self.guests.host_of(vm) == Some(agent))
         {
             let fails = self.io.now < self.scenario.storm_ends && self.io.random.random_ratio(1, 8);
-            self.checks.choices.checked(vm, !fails, self.io.now);
-            let answer = check.reply(Kind::tcp(
-                if fails { "AR" } else { "SA" },
-                0,
-                sequence.wrapping_add(1),
-            ));
+            self.checks.choices.checked((vm, protocol), !fails, self.io.now);
+            let answer = match check.kind {
+                Kind::Tcp(_, sequence, _) => check.reply(Kind::tcp(
+                    if fails { "AR" } else { "SA" },
+                    0,
+                    sequence.wrapping_add(1),
+                )),
+                _ if fails => check.refusal(),
+                _ => check.reply(Kind::Udp),
+            };
             self.guests.send_frame(
                 vm,
                 ethernet_frame(port.mac, port.mac, &answer.bytes_with_id(0)),

@@ -261,7 +261,8 @@ impl World {
                         &mut self.coverage,
                     )?;
                 }
-                checks.choices.arrived(&choice, now);
+                let run = (&self.history, &self.scenario, now);
+                checks.choices.arrived(&choice, run, &self.guests, &mut self.coverage)?;
             }
             balancers::judge(&arrival, all, &mut self.coverage)?
         } else {

@@ -1,5 +1,5 @@
-//! The member that each recent connection from the outside has. Any entry may be lost. A search finds one of TCP
-//! again, and its member's host reports one of datagrams again.
+//! The member that each recent connection from the outside has. Any entry may be lost. A search or a claim
+//! finds it again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -28,21 +28,9 @@ const QUESTIONS_AT_ONCE: usize = 100_000;
 pub enum Entry {
     /// With a version of the config that has that member, if another agent has reported it.
     Known(Id, Version),
-    /// The same for a flow of datagrams that this gateway has not seen begin. It may have left that member since.
-    Listed(Id, Version),
-    Disputed(Dispute),
+    /// Picked at that time for a flow of datagrams, which no member has claimed since.
+    Picked(Id, Time),
     Sought(Search),
-}
-
-/// Several members have a flow of datagrams, and nothing says which has had it last.
-#[derive(Clone, Copy, Debug)]
-pub struct Dispute {
-    /// `None` for more than two.
-    pub members: Option<[Id; 2]>,
-    /// A config that is no older lacks only those that have gone.
-    pub version: Version,
-    /// The flow has expired by then.
-    pub until: Time,
 }
 
 /// How far a search has come.

@@ -1,174 +1,183 @@
-//! Which member has each flow of datagrams from the outside.
-//!
-//! A datagram does not show whether it is its flow's first, and a search for each would ask the whole pool. So the
-//! members' hosts report their flows to every gateway, and a gateway has them list the earlier ones before it first
-//! picks from a pool. Only then does a datagram that is not in the cache count as new.
+//! A gateway as the witness of [claims](crate::balancer::Claim) to flows of datagrams from the outside, and how it
+//! learns where to send those.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
-use meshgate_wire::{
-    packet::FlowKey,
-    stream::{Want, Wanted},
-    tunnel::Header,
-};
+use meshgate_wire::{packet::FlowKey, tunnel::End};
 
-use super::cache::{Dispute, Entry};
+use super::cache::Entry;
 use crate::{
     DropReason,
-    balancer::{Connection, Listed},
+    balancer::{ASK_GAP, Claiming, Evidence, Note, Notes, Searches, Seek},
     gateway::{Gateway, GatewaySink, queues::millis},
     migration::Message,
-    recovery::WHOLE_AFTER,
-    time::Time,
+    recovery::{WHOLE_AFTER, digest_of},
+    time::{Millis, Time},
 };
 
-/// The pools that may have had flows before this process began. `None` stands for all, while its config is older than that.
-#[derive(Default)]
-pub struct OlderPools(Option<BTreeSet<ObjectRef>>);
+pub struct Datagrams {
+    notes: Notes,
+    /// Each with its pool.
+    searches: Searches<Id>,
+    /// When a gateway was last retired, with notes that no other may have.
+    retired_at: Time,
+    /// The pools that may have had flows before that, or before this process began. `None` stands for all, while its
+    /// config is older.
+    older_pools: Option<BTreeSet<ObjectRef>>,
+}
+
+impl Datagrams {
+    pub fn new(seed: u64) -> Self {
+        let (searches, retired_at, older_pools) = Default::default();
+        Self { notes: Notes::new(seed), searches, retired_at, older_pools }
+    }
+
+    pub fn note_retirement(&mut self, now: Time) {
+        (self.retired_at, self.older_pools) = (now, None);
+    }
+}
 
 impl Gateway {
     /// The config has all that the store had, that long ago.
     pub(in crate::gateway) fn note_older_pools(&mut self, stale: Duration, now: Duration) {
-        if millis(now.saturating_sub(stale)) >= *self.started_at.get_or_insert(millis(now)) {
-            self.older_pools.0.get_or_insert_with(|| self.config.balancer_pools().collect());
+        let began = self.datagrams.retired_at.max(*self.started_at.get_or_insert(millis(now)));
+        if millis(now.saturating_sub(stale)) >= began {
+            self.datagrams
+                .older_pools
+                .get_or_insert_with(|| self.config.balancer_pools().collect());
         }
     }
 
-    /// Whether a pool may have a live flow that was last reported before this process began. Only its member's list shows that.
-    fn may_have_unreported(&self, pool: ObjectRef, now: Time) -> bool {
-        self.started_at.is_none_or(|it| now < it + WHOLE_AFTER)
-            && self.older_pools.0.as_ref().is_none_or(|it| it.contains(&pool))
+    /// Whether it has a note of each claim that it has answered, for any of a pool's live flows.
+    pub(super) fn has_whole_notes(&self, pool: ObjectRef, now: Time) -> bool {
+        let Datagrams { notes, retired_at, older_pools, .. } = &self.datagrams;
+        let is_covered = self.started_at.is_some_and(|it| now >= it.max(*retired_at) + WHOLE_AFTER)
+            || older_pools.as_ref().is_some_and(|it| !it.contains(&pool));
+        is_covered && notes.are_whole(pool.tenant, now)
     }
 
-    /// Asks the members that have yet to list their flows, for the datagram with that tuple or after an answer.
-    /// Returns whether none is left.
-    pub(super) fn list_flows(
+    /// Notes a claim, and gives the answer to it.
+    pub(in crate::gateway) fn witness_claim(
         &mut self,
-        pool: ObjectRef,
-        waiting: Option<&FlowKey>,
+        tenant: TenantId,
+        seek: &Seek,
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) -> Result<Message, DropReason> {
+        let &Claiming { member, nonce, version, is_new, ref suspects, .. } =
+            seek.claim.as_ref().ok_or(DropReason::Unsupported)?;
+        let flow @ (_, tuple) = seek.flow();
+        self.datagrams.notes.add(tenant, flow, Note { member, version, age: Millis::ZERO }, now);
+        let notes = self.datagrams.notes.read(tenant, flow, now);
+        let gateways = digest_of(self.config.gateways.keys());
+        let mut evidence = Evidence { nonce, notes, gateways, ..Evidence::default() };
+        let balancers = self.config.balancers_mut(tenant);
+        evidence.edited = balancers.as_ref().and_then(|it| it.edited_at).unwrap_or(Version::ZERO);
+        // It vouches only for a member that its config has, since nothing else would show that one after a restart.
+        if let Some(balancers) = balancers
+            && let Some(pool) = balancers.member(member).map(|it| ObjectRef { tenant, id: it.pool })
+        {
+            if is_new {
+                balancers.doubt_failure(member);
+            }
+            suspects.iter().for_each(|&it| self.poll_pool(pool, &tuple, Some(it), now, sink));
+            let table = self.config.pool_mut(pool).ok_or(DropReason::NoMember)?;
+            evidence.are_out = table.verdicts(suspects, now);
+            evidence.is_whole = self.has_whole_notes(pool, now);
+        }
+        // The winner of any other claim says so.
+        if evidence.notes.len() == 1 && (evidence.is_whole || !is_new) {
+            self.hear_carried((tenant, tuple), (member, version), true, now);
+        }
+        let (connection, evidence) = (seek.connection, Some(evidence.into()));
+        Ok(Message::Sought { member, connection, is_here: false, evidence })
+    }
+
+    /// A config of that version has a member that may have this flow. Unless that `is_sure`, what is known stays.
+    pub(in crate::gateway) fn hear_carried(
+        &mut self,
+        (tenant, tuple): (TenantId, FlowKey),
+        (member, version): (Id, Version),
+        is_sure: bool,
+        now: Time,
+    ) {
+        if is_sure || !matches!(self.connections.get(tenant, tuple), Some(Entry::Known(..))) {
+            self.connections.set(tenant, tuple, Entry::Known(member, version), now);
+        }
+    }
+
+    /// Asks a pool's members for a flow, unless that has just been done. Returns whether answers are awaited.
+    pub(super) fn search_datagrams(
+        &mut self,
+        (pool, tuple): (ObjectRef, FlowKey),
         now: Time,
         sink: &mut impl GatewaySink,
     ) -> bool {
-        let Some(asker) = self.config.me() else { return false };
-        let insists = self.may_have_unreported(pool, now);
-        loop {
-            let Some(table) = self.config.pool_mut(pool) else { return false };
-            let questions = table.poll_listing(insists, now);
-            if questions.is_empty() {
-                return table.listing.is_over();
-            }
-            for (member, first) in questions {
-                // A monitor takes out the member of a silent host.
-                waiting
-                    .into_iter()
-                    .for_each(|it| self.poll_pool(pool, it, Some(member), now, sink));
-                let port = self.config.pool_mut(pool).and_then(|it| it.port_to_list(member));
-                let question = Message::List { asker, member, first, client: None };
-                let is_asked = self.ask_member(ObjectRef { id: member, ..pool }, &question, sink);
-                if !(is_asked && port.is_some())
-                    && let Some(table) = self.config.pool_mut(pool)
-                {
-                    table.listing.hear(member, first);
-                }
-            }
+        let key = (pool.tenant, tuple);
+        if let Some(table) = self.config.pool_mut(pool) {
+            self.datagrams.searches.begin(key, (table, pool.id), now);
         }
+        self.ask_for_flow(key, now, sink).is_some()
     }
 
-    pub(in crate::gateway) fn hear_listed(
+    /// `None` once the search is over.
+    fn ask_for_flow(
         &mut self,
-        header: &Header,
-        Listed { member, first, next, connections, .. }: Listed,
+        key @ (tenant, tuple): (TenantId, FlowKey),
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) -> Option<()> {
+        let (id, asker) = (self.datagrams.searches.open(key)?, self.config.me()?);
+        let pool = self.config.balancers(tenant)?.pool(id)?;
+        let has_host =
+            |id| self.config.port(ObjectRef { tenant, id }).is_some_and(|it| it.binding.is_some());
+        for member in self.datagrams.searches.poll(key, (pool, has_host), now) {
+            // A monitor takes out the member of a silent host.
+            self.poll_pool(ObjectRef { tenant, id }, &tuple, Some(member), now, sink);
+            let question = Seek::datagrams(asker, member, (End::OUTSIDE.port, tuple));
+            self.ask_member(
+                ObjectRef { tenant, id: member },
+                &Message::Seek(question.into()),
+                sink,
+            );
+        }
+        self.datagrams.searches.open(key)?;
+        self.queues.members_due.get_or_insert(now + ASK_GAP);
+        Some(())
+    }
+
+    /// Goes on with a search, and lets its datagrams go once it is over.
+    fn advance_search(
+        &mut self,
+        key: (TenantId, FlowKey),
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
-        for connection in connections {
-            self.hear_carried(header, (member, connection), false, millis(now));
-        }
-        let known = self.config.balancers(header.tenant).and_then(|it| it.member(member));
-        let Some(pool) = known.map(|it| ObjectRef { tenant: header.tenant, id: it.pool }) else {
-            return;
-        };
-        // This gateway may not know all of the members yet.
-        if self.config.keys(header.tenant).is_ok_and(|it| it.1 < header.version) {
-            return sink
-                .want(Want { tenant: header.tenant, what: Wanted::Version(header.version) });
-        }
-        let Some(table) = self.config.pool_mut(pool) else { return };
-        if !table.listing.hear(member, first) {
-            return;
-        }
-        if let Some(next) = next.filter(|&it| it > first) {
-            table.listing.ask_again(member, next);
-        }
-        if self.list_flows(pool, None, millis(now), sink) {
-            let waiting = self.queues.for_member.take_key(pool);
+        if self.ask_for_flow(key, millis(now), sink).is_none() {
+            let waiting = self.queues.sought.take_key(key.1);
             self.balance_again(waiting, now, sink);
         }
     }
 
-    /// A flow that has left a member lingers there, so only a new one replaces what the cache has.
-    pub(in crate::gateway) fn hear_carried(
-        &mut self,
-        &Header { tenant, version, .. }: &Header,
-        (member, connection): (Id, Connection),
-        is_new: bool,
-        now: Time,
-    ) {
-        if is_new && let Some(balancers) = self.config.balancers_mut(tenant) {
-            balancers.doubt_failure(member);
+    pub(super) fn advance_searches(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        self.datagrams.searches.expire(millis(now));
+        for key in self.datagrams.searches.all_open() {
+            self.advance_search(key, now, sink);
         }
-        let dispute = |members, earlier: Version| {
-            Entry::Disputed(Dispute {
-                members,
-                version: earlier.max(version),
-                until: now + WHOLE_AFTER,
-            })
-        };
-        let entry = match self.cached(tenant, connection.key(), now) {
-            _ if is_new => Entry::Known(member, version),
-            None => Entry::Listed(member, version),
-            Some(Entry::Listed(other, earlier)) if other != member => {
-                dispute(Some([other, member]), earlier)
-            }
-            Some(Entry::Disputed(it)) if it.members.is_some_and(|it| !it.contains(&member)) => {
-                dispute(None, it.version)
-            }
-            Some(_) => return,
-        };
-        self.connections.set(tenant, connection.key(), entry, now);
     }
 
-    #[inline]
-    pub(super) fn cached(&mut self, tenant: TenantId, tuple: FlowKey, now: Time) -> Option<Entry> {
-        let is_over = |it: &Entry| matches!(it, Entry::Disputed(it) if it.until <= now);
-        self.connections.get(tenant, tuple).filter(|it| !is_over(it))
-    }
-
-    /// Ends a dispute once datagrams would leave all of its members but one.
-    pub(super) fn settle(
+    pub(super) fn hear_of_datagrams(
         &mut self,
-        (tenant, tuple): (TenantId, FlowKey),
-        Dispute { members, version, .. }: Dispute,
-        now: Time,
+        key: (TenantId, FlowKey),
+        (member, has_it): (Id, bool),
+        now: Duration,
         sink: &mut impl GatewaySink,
-    ) -> Result<Entry, DropReason> {
-        let is_current = self.config.keys(tenant)?.1 >= version;
-        let members @ [first, second] =
-            members.filter(|_| is_current).ok_or(DropReason::NoMember)?;
-        let service = self.config.service(tenant, tuple)?;
-        let pool = ObjectRef { tenant, id: service.pool_id };
-        let left = match members.map(|it| service.pool.port_to_list(it)) {
-            [_, None] => first,
-            [None, _] => second,
-            _ => {
-                members
-                    .into_iter()
-                    .for_each(|it| self.poll_pool(pool, &tuple, Some(it), now, sink));
-                return Err(DropReason::NoMember);
-            }
-        };
-        self.connections.set(tenant, tuple, Entry::Listed(left, version), now);
-        Ok(Entry::Listed(left, version))
+    ) {
+        if has_it {
+            self.hear_carried(key, (member, Version::ZERO), false, millis(now));
+        }
+        self.datagrams.searches.hear(key, member, has_it);
+        self.advance_search(key, now, sink);
     }
 }

@@ -8,12 +8,12 @@ use std::{net::IpAddr, time::Duration};
 
 use meshgate_model::{Balancer, Direction, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
-    packet::{FlowKey, Ip, Transport},
+    packet::{FlowKey, Ip, Transport, protocol},
     tunnel::{End, Header, Kind},
 };
 
 use self::cache::Entry;
-pub(super) use self::{cache::Cache, datagrams::OlderPools};
+pub(super) use self::{cache::Cache, datagrams::Datagrams};
 use super::{
     Gateway, GatewaySink,
     claims::Claim,
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{ASK_GAP, Health, PoolTable, Service, link_to},
+    balancer::{ASK_GAP, CLAIM_WAIT, Health, PoolTable, Service, link_to},
     migration::Message,
     pending::Waiting,
     tables::{self, RemoteEndpoint},
@@ -95,14 +95,11 @@ impl Gateway {
         if tuple.destination != packet.destination() {
             return Err(DropReason::Spoofed);
         }
-        let entry = match self.cached(tenant, tuple, millis(now)) {
-            Some(Entry::Disputed(it)) => {
-                Some(self.settle((tenant, tuple), it, millis(now), sink)?)
-            }
-            entry => entry,
-        };
+        let entry = self.connections.get(tenant, tuple);
         let service = self.config.service(tenant, tuple)?;
         let can_open = is_opening(packet) || packet.transport() == Transport::Udp;
+        let (pool, is_tcp) =
+            (ObjectRef { tenant, id: service.pool_id }, tuple.protocol == protocol::TCP);
         let is_kept = |id| service.member(id).is_some() && !(can_open && service.pool.is_out(id));
         let known = match entry {
             // A SYN may begin another connection with the same tuple, which a draining member must not get.
@@ -111,32 +108,50 @@ impl Gateway {
             {
                 None
             }
-            Some(Entry::Known(id, _) | Entry::Listed(id, _)) if is_kept(id) => Some(id),
+            Some(Entry::Known(id, _) | Entry::Picked(id, _)) if is_kept(id) => Some(id),
             // Its member has not gone, but has yet to come to this gateway's config.
-            Some(Entry::Known(id, version) | Entry::Listed(id, version))
+            Some(Entry::Known(id, version))
                 if service.member(id).is_none() && self.config.keys(tenant)?.1 < version =>
             {
                 return Err(DropReason::NoMember);
             }
-            _ if can_open => None,
+            _ if can_open || !is_tcp => None,
             _ => return self.search(tenant, packet, now, sink),
         };
+        let may_be_held = !is_tcp
+            && match entry {
+                _ if known.is_none() && !can_open => true,
+                None => {
+                    !self.has_whole_notes(pool, millis(now)) || service.pool.pick(&tuple).is_none()
+                }
+                Some(it) => matches!(it, Entry::Picked(_, at) if millis(now) >= at + CLAIM_WAIT),
+            };
+        if may_be_held && self.search_datagrams((pool, tuple), millis(now), sink) {
+            let (queue, reason) = (&mut self.queues.sought, DropReason::NoMember);
+            return defer_until(
+                queue,
+                (tenant, tuple, came),
+                packet.bytes(),
+                reason,
+                came + MEMBER_WAIT,
+            );
+        }
+        if known.is_none() && !can_open {
+            return Err(DropReason::NoFlow);
+        }
+        let service = self.config.service(tenant, tuple)?;
         let chosen = match known.filter(|_| !is_opening(packet)) {
             Some(id) => Some(id),
             None => known
                 .or_else(|| service.pool.pick(&tuple))
                 .filter(|&id| service.pool.has_leases(&tuple, id, millis(now))),
         };
-        let pool = ObjectRef { tenant, id: service.pool_id };
         let needs_leases = service.pool.needs_leases();
-        let is_sure = known.is_some() && matches!(entry, Some(Entry::Known(..)));
-        let may_be_old = !is_sure && !is_opening(packet) && !service.pool.listing.is_over();
         if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
             self.poll_pool(pool, &tuple, chosen, millis(now), sink);
         }
-        let awaits_list = may_be_old && !self.list_flows(pool, Some(&tuple), millis(now), sink);
-        let Some(id) = chosen.filter(|_| !awaits_list) else {
-            if !needs_leases && !awaits_list {
+        let Some(id) = chosen else {
+            if !needs_leases {
                 return Err(DropReason::NoMember);
             }
             self.queues.members_due.get_or_insert(millis(now) + ASK_GAP);
@@ -150,10 +165,13 @@ impl Gateway {
             );
         };
         self.send_to_member(ObjectRef { tenant, id }, packet, now, sink)?;
-        if !is_sure {
-            self.connections.set(tenant, tuple, Entry::Known(id, Version::ZERO), millis(now));
-        }
         if known.is_none() {
+            let entry = if is_tcp {
+                Entry::Known(id, Version::ZERO)
+            } else {
+                Entry::Picked(id, millis(now))
+            };
+            self.connections.set(tenant, tuple, entry, millis(now));
             self.config.pool_mut(pool).into_iter().for_each(|it| it.note_pick(id));
             self.stats.count(Counter::Balanced);
         }
@@ -239,6 +257,7 @@ impl Gateway {
     /// Tries the connections again that wait for a member, so that a silent one is asked again, and then passed over.
     pub(super) fn retry_balancing(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         if self.queues.members_due.take_if(|due| *due <= millis(now)).is_some() {
+            self.advance_searches(now, sink);
             let waiting = self.queues.for_member.take(|_| true);
             self.balance_again(waiting, now, sink);
         }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
-use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport};
+use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport, protocol};
 
 use super::{
     MEMBER_WAIT,
@@ -82,6 +82,9 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) {
         let tuple = connection.key();
+        if tuple.protocol != protocol::TCP {
+            return self.hear_of_datagrams((tenant, tuple), (member, is_there), now, sink);
+        }
         match self.connections.get(tenant, tuple) {
             Some(Entry::Sought(_)) if is_there => {
                 self.connections.set(
@@ -151,8 +154,15 @@ impl Gateway {
         let Some(asker) = self.config.me() else { return false };
         let (Search { sequence, acknowledgement, .. }, connection) = (search, tuple.into());
         self.stats.count(Counter::MembersAsked);
-        let question =
-            Message::Seek(Box::new(Seek { asker, member, connection, sequence, acknowledgement }));
+        let question = Message::Seek(Box::new(Seek {
+            asker,
+            member,
+            connection,
+            sequence,
+            acknowledgement,
+            client: None,
+            claim: None,
+        }));
         self.ask_member(ObjectRef { tenant, id: member }, &question, sink)
     }
 }

@@ -1,151 +1,258 @@
-//! How choosers learn which flows of datagrams a member has. `gateway/balancer/datagrams.rs` and `balancer/picks.rs` say why.
+//! What a host says of a flow of datagrams, for a member or for its client, and how it finds the member for a client.
 
-use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
-use meshgate_wire::{
-    packet::{FlowKey, protocol},
-    tunnel::End,
+use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_wire::packet::{FlowKey, protocol};
+
+use super::{
+    Event,
+    claims::{Attempt, wait_for},
 };
-
-use super::Event;
 use crate::{
     DropReason, Sink,
-    balancer::{ASK_GAP, Client, Listed},
-    conntrack::{Flow, Found, NatKind},
+    balancer::{ASK_GAP, Claiming, Evidence, Held, LEASE, Note, Outcome, PoolTable, Seek},
+    conntrack::{Flow, Pick},
     host::{
-        commit::FlowUpdate,
         executor::Executor,
-        queue::Wait,
         verdict::{SideEffect, Verdict},
         view::HostView,
     },
     migration::Message,
-    pipeline::CtState,
-    ports::{LocalPort, Phase},
-    slab::Slot,
+    ports::{self, LocalPort, Phase},
+    time::{Millis, Time},
 };
 
-/// The most flows that one question has read. Every other tenant's packets wait meanwhile.
-const MAX_READ: usize = 16_384;
-
-#[inline]
-fn is_from(client: Id, flow: &Flow) -> bool {
-    flow.nat == Some(NatKind::Balanced) && flow.peer == client && flow.protocol() != protocol::TCP
-}
-
-fn empty((member, first): (Id, Slot), client: Option<Client>) -> Listed {
-    Listed { member, first, next: None, connections: Vec::new(), client }
-}
-
-/// `None` while the list may lack a live flow, which its asker would then take for new.
-pub fn list(
-    host: &HostView,
-    local: &LocalPort,
-    part @ (member, first): (Id, Slot),
-    client: Option<Client>,
-) -> Option<Listed> {
-    if local.expects_flows(host.now) || local.may_lack_balanced(host.now) {
-        return None;
-    }
-    let (mut listed, view) = (empty(part, client), host.of_port(local).ok());
-    let Some(view) = view.filter(|it| it.flows.balanced_so_far(it.port_index) > 0) else {
-        return Some(listed);
-    };
-    for (read, Found { slot, flow }) in view.flows.of_from(view.port_index, first).enumerate() {
-        if read == MAX_READ || listed.connections.len() == Listed::MAX_CONNECTIONS {
-            return Some(Listed { next: Some(slot), ..listed });
-        }
-        if is_from(client.map_or(End::OUTSIDE.port, |it| it.port), &flow)
-            && !flow.is_expired(view.now)
-            && view.member_of(&flow).is_some_and(|it| it.1 == member)
-        {
-            listed.connections.push(flow.original.into());
-        }
-    }
-    Some(listed)
-}
-
-/// Holds a VM's datagram that would open this flow to a member, if an earlier host may have picked another.
-pub fn await_lists(
+/// Holds a VM's datagram that would open this flow to a member, while the host looks for one that an earlier host has picked.
+pub fn check_pick(
     host: &HostView,
     local: &LocalPort,
     flow: &Flow,
     effects: &mut Vec<SideEffect>,
 ) -> Option<Verdict> {
-    if flow.protocol() == protocol::TCP || local.has_every_flow() {
+    if flow.protocol() == protocol::TCP {
         return None;
     }
     let port = local.id();
-    let pool = host.config.tenant(port.tenant)?.balancers.as_ref()?.member(flow.peer)?.pool;
-    if local.picks().are_known(pool, host.now) {
+    if let Some(last) = host.flows.find(flow.port_index, &flow.original, host.now) {
+        effects.push(SideEffect::Balancer(Event::Replaces(port, last.flow.into())));
+    }
+    let is_over = || host.claims.searches.is_over((port.tenant, flow.original));
+    if !local.may_lack_picks(host.now) || is_over() && !may_lack_members(host, local) {
         return None;
     }
-    effects.push(SideEffect::Balancer(Event::List(port, pool, flow.original.into())));
-    Some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
+    effects
+        .push(SideEffect::Balancer(Event::Afterwards(Event::Search(port, (*flow).into()).into())));
+    Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
+}
+
+/// Whether the guest's last host may have picked from a newer config than any that this one can reach.
+fn may_lack_members(host: &HostView, local: &LocalPort) -> bool {
+    local.table().is_some()
+        && local.knows_balanced_from() == Time::NEVER
+        && host.config.freshness.current_at() < local.stay_began()
+}
+
+impl<'a> HostView<'a> {
+    pub(super) fn pool_of(&self, member: ObjectRef) -> Option<(Id, &'a PoolTable)> {
+        let balancers = self.config.tenant(member.tenant)?.balancers.as_ref()?;
+        let id = balancers.member(member.id)?.pool;
+        Some((id, balancers.pool(id)?))
+    }
+
+    fn active(&self, port: ObjectRef) -> Option<&'a LocalPort> {
+        self.ports.find(port).filter(|it| it.phase() == Phase::Active)
+    }
 }
 
 impl Executor {
-    /// The datagram with that tuple waits, and its retries repeat this.
-    pub(super) fn ask_for_lists(
+    /// Sends a message about a flow of datagrams to a port's host, which may be this one.
+    pub(super) fn tell_host_of(&mut self, port: ObjectRef, message: Message, sink: &mut dyn Sink) {
+        let host = self.view();
+        let to =
+            host.active(port).and(self.config.fleet.me).or(host.location(port).map(|it| it.host));
+        if let Some(to) = to {
+            self.tell(to, port, message, sink);
+        }
+    }
+
+    fn tell(&mut self, to: HostRef, port: ObjectRef, message: Message, sink: &mut dyn Sink) {
+        match Some(to.id) == self.config.id() {
+            true => _ = self.hear_of_datagrams((to.id, port), message, sink),
+            false => self.output.state_message(&self.config, to, port, &message, sink),
+        }
+    }
+
+    pub(super) fn hear_of_datagrams(
         &mut self,
-        from: ObjectRef,
-        pool: Id,
-        key: &FlowKey,
+        (from, port): (HostId, ObjectRef),
+        message: Message,
         sink: &mut dyn Sink,
     ) -> Option<()> {
-        let (tenant, asker) = (from.tenant, self.config.fleet.me?);
-        let table = self.config.tenant(tenant)?.balancers.as_ref()?.pool(pool)?;
-        let picks = self.ports.get_mut(self.ports.index_of(from)?)?.picks_mut();
-        let client = Some(picks.client(from.id));
-        let port_of = |id| table.port_to_list(id);
-        let due = picks.poll((pool, table), self.now).into_iter();
-        self.monitors.retry_at(tenant, self.now + ASK_GAP);
-        for (part @ (member, first), port) in Vec::from_iter(due.map(|it| (it, port_of(it.0)))) {
-            let (host, port) = (self.view(), port.map(|id| ObjectRef { tenant, id }));
-            let local = port.and_then(|it| host.ports.find(it));
-            let listed = if let Some(local) = local.filter(|it| it.phase() == Phase::Active) {
-                list(&host, local, part, client)
-            } else if let Some((port, to)) = port.and_then(|it| Some((it, host.location(it)?))) {
-                let question = Message::List { asker, member, first, client };
-                if to.host.id != asker.id {
-                    self.output.state_message(&self.config, to.host, port, &question, sink);
+        match message {
+            Message::Seek(seek) => self.testify(port, &seek, sink),
+            Message::Sought { member, connection, is_here, evidence } => {
+                let key @ (tenant, tuple) = (port.tenant, connection.key());
+                let answer = (is_here, evidence.as_deref());
+                self.hear_evidence((from, (tenant, tuple, member)), answer, sink);
+                let (client, flow) = self.claims.searches.open(key)?;
+                self.claims.searches.hear(key, member, is_here);
+                if is_here {
+                    self.set_pick(client, flow.with_pick(member, Pick::Told));
+                    self.queues.retry_key(wait_for(&tuple), client);
                 }
-                // A monitor takes out the member of a silent host.
-                self.poll_pool(ObjectRef { tenant, id: pool }, key, Some(member), sink);
-                None
-            } else {
-                Some(empty(part, client))
-            };
-            listed.and_then(|it| self.hear_list(tenant, it));
+                self.advance_search(key, sink)
+            }
+            Message::Carries { member, connection, .. } => {
+                let index = self.view().active(port)?.index();
+                let flow = self.flows.find(index, &connection.key(), self.now)?.flow;
+                let (_, pool) = self.view().pool_of(ObjectRef { id: flow.peer, ..port })?;
+                pool.member(member)
+                    .filter(|_| member != flow.peer || flow.pick() == Pick::Guessed)?;
+                self.set_pick(port, flow.with_pick(member, Pick::Told))
+            }
+            _ => None,
         }
+    }
+
+    fn set_pick(&mut self, client: ObjectRef, flow: Flow) -> Option<()> {
+        self.view().active(client).filter(|it| it.index() == flow.port_index)?;
+        self.flows.open_flow(&Flow { changed: self.now, seen: self.now, ..flow }, self.now).ok()
+    }
+
+    /// A client's flow stands for a note of its member, which outlasts a restart and a move.
+    pub(super) fn note_pick(&mut self, client: ObjectRef, flow: &Flow) {
+        let note = Note { member: flow.peer, version: flow.validated, age: LEASE };
+        self.claims.notes.add(
+            client.tenant,
+            (client.id, flow.original),
+            note,
+            self.uptime(self.now),
+        );
+    }
+
+    fn testify(&mut self, port: ObjectRef, seek: &Seek, sink: &mut dyn Sink) -> Option<()> {
+        let (tenant, flow, now) = (port.tenant, seek.flow(), self.uptime(self.now));
+        let local = self.view().active(port)?;
+        let (index, is_early) = (local.index(), local.expects_flows(self.now));
+        // A run takes its table only at the guest's first frame.
+        if local.attachment().should_probe(local.table(), self.now) {
+            self.port_event(index, ports::Event::Called, sink);
+        }
+        if is_early {
+            return None;
+        }
+        let (is_here, mut evidence) = match &seek.claim {
+            Some(claim) if claim.member == seek.member => {
+                (false, self.as_client(port, flow.1, claim, sink)?)
+            }
+            _ => self.as_member(port, seek)?,
+        };
+        if let Some(Claiming { member, nonce, version, .. }) = seek.claim {
+            self.claims.notes.add(tenant, flow, Note { member, version, age: Millis::ZERO }, now);
+            let balancers = self.config.tenant(tenant)?.balancers.as_ref();
+            evidence.edited = balancers.and_then(|it| it.edited_at).unwrap_or(Version::ZERO);
+            (evidence.nonce, evidence.notes) = (nonce, self.claims.notes.read(tenant, flow, now));
+        }
+        let (&Seek { member, connection, .. }, evidence) = (seek, Some(evidence.into()));
+        self.tell(
+            seek.asker,
+            port,
+            Message::Sought { member, connection, is_here, evidence },
+            sink,
+        );
         Some(())
     }
 
-    pub(super) fn hear_list(&mut self, tenant: TenantId, listed: Listed) -> Option<()> {
-        let pool = self.config.tenant(tenant)?.balancers.as_ref()?.member(listed.member)?.pool;
-        let index = self.ports.index_of(ObjectRef { tenant, id: listed.client?.port })?;
-        self.ports.get_mut(index)?.picks_mut().hear(pool, listed);
-        self.monitors.retry_at(tenant, self.now);
+    fn as_client(
+        &mut self,
+        port: ObjectRef,
+        tuple: FlowKey,
+        claim: &Claiming,
+        sink: &mut dyn Sink,
+    ) -> Option<Evidence> {
+        let local = self.view().active(port)?;
+        let own = self.flows.find(local.index(), &tuple, self.now).map(|it| it.flow);
+        let is_whole = local.has_stayed_long(self.now)
+            || !local.may_lack_picks(self.now) && own.is_none_or(|it| it.pick() == Pick::Sure);
+        let claimant = ObjectRef { id: claim.member, ..port };
+        let Some((id, _)) = self.view().pool_of(claimant) else {
+            return Some(Evidence::default());
+        };
+        own.iter().for_each(|it| self.note_pick(port, it));
+        for &suspect in &claim.suspects {
+            self.poll_pool(ObjectRef { id, ..port }, &tuple, Some(suspect), sink);
+        }
+        let are_out = self.view().pool_of(claimant)?.1.verdicts(&claim.suspects, self.now);
+        Some(Evidence { is_whole, are_out, ..Evidence::default() })
+    }
+
+    /// Whether the member has the flow, or is to get it.
+    fn as_member(&mut self, port: ObjectRef, seek: &Seek) -> Option<(bool, Evidence)> {
+        let (host, (client, tuple)) = (self.view(), seek.flow());
+        let key = (port.tenant, tuple, seek.member);
+        let is_whole = !host.active(port)?.may_lack_balanced(self.now);
+        let mut evidence = Evidence { is_whole, ..Evidence::default() };
+        let is_running =
+            |it: &Attempt| it.client == client && !matches!(it.outcome, Some(Outcome::LostTo(_)));
+        match (host.held_flow(port, key, client), &seek.claim) {
+            (Some(found), Some(claim)) if claim.evicts == Some(found.flow.lease_stamp()) => {
+                self.flows.give_up(found, self.now);
+            }
+            (Some(found), _) => {
+                let (stamp, age) = (found.flow.lease_stamp(), host.age_of_hold(&found.flow));
+                evidence.held = Some(Held { stamp, age });
+                return Some((true, evidence));
+            }
+            (None, Some(claim)) if self.claims.attempts.get(&key).is_some_and(is_running) => {
+                if claim.is_new && seek.member < claim.member && claim.evicts.is_none() {
+                    return Some((true, evidence));
+                }
+            }
+            (None, _) => return Some((false, evidence)),
+        }
+        self.withdraw_claim(key);
+        Some((false, evidence))
+    }
+
+    pub(super) fn begin_search(
+        &mut self,
+        port: ObjectRef,
+        flow: Flow,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let (key, now) = ((port.tenant, flow.original), self.uptime(self.now));
+        let local = self.ports.find(port)?;
+        if may_lack_members(&self.view(), local) {
+            self.config.freshness.hurry(port.tenant, local.stay_began());
+        }
+        let balancers = self.config.tenant(port.tenant)?.balancers.as_ref()?;
+        let pool = balancers.pool(balancers.member(flow.peer)?.pool)?;
+        self.claims.searches.begin(key, (pool, (port, flow)), now);
+        self.claims.due = self.claims.due.min(self.now + ASK_GAP);
+        self.advance_search(key, sink)
+    }
+
+    pub(super) fn advance_search(
+        &mut self,
+        key @ (tenant, tuple): (TenantId, FlowKey),
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let ((client, flow), now) = (self.claims.searches.open(key)?, self.uptime(self.now));
+        let (config, asker) = (self.config.tenant(tenant)?, self.config.fleet.me?);
+        let balancers = config.balancers.as_ref()?;
+        let id = balancers.member(flow.peer)?.pool;
+        let (pool, hosts) = (balancers.pool(id)?, &self.config.hosts);
+        let has_host = |id| config.ports.get(id).is_some_and(|it| it.binding(hosts).is_some());
+        let asked = self.claims.searches.poll(key, (pool, has_host), now).into_iter();
+        let asked = Vec::from_iter(asked.filter_map(|id| Some((id, pool.member(id)?.port?))));
+        if self.claims.searches.is_over(key) {
+            self.queues.retry_key(wait_for(&tuple), client);
+        }
+        for (member, port) in asked {
+            // A monitor takes out the member of a silent host.
+            self.poll_pool(ObjectRef { tenant, id }, &tuple, Some(member), sink);
+            let question = Message::Seek(Seek::datagrams(asker, member, (client.id, tuple)).into());
+            self.tell_host_of(ObjectRef { tenant, id: port }, question, sink);
+        }
         Some(())
-    }
-
-    /// Tells all gateways of a flow that a packet has opened, or whose timer it has renewed.
-    #[inline(always)]
-    pub fn report_datagrams(&mut self, update: &FlowUpdate, flow: &Flow, sink: &mut dyn Sink) {
-        let is_renewal = || matches!(update.ct_state, CtState::Established(old) if old.flow.is_due(flow.proto, self.now));
-        if is_from(End::OUTSIDE.port, flow) && (update.is_new() || is_renewal()) {
-            self.report_carried(update, flow, sink);
-        }
-    }
-
-    #[inline(never)]
-    fn report_carried(&mut self, update: &FlowUpdate, flow: &Flow, sink: &mut dyn Sink) {
-        let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
-        let Some((_, member)) = view.and_then(|it| it.member_of(flow)) else { return };
-        let report =
-            Message::Carries { member, connection: flow.original.into(), is_new: update.is_new() };
-        for (&id, &tunnel) in &self.config.fleet.gateways {
-            let gateway = HostRef { id, tunnel };
-            self.output.state_message(&self.config, gateway, update.port, &report, sink);
-        }
     }
 }

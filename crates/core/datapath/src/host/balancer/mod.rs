@@ -1,6 +1,7 @@
 //! What a host tells choosers about its members, and what it asks as a chooser.
 
 mod bounds;
+mod claims;
 mod datagrams;
 mod limits;
 mod monitors;
@@ -11,9 +12,10 @@ mod traffic;
 
 use std::time::Duration;
 
-pub use datagrams::await_lists;
+pub use claims::{Claims, check as check_claim};
+pub use datagrams::check_pick;
 pub use limits::{check as check_limit, check_return};
-use meshgate_model::{HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
     tunnel::Header,
@@ -32,8 +34,8 @@ use super::{
 };
 use crate::{
     DropReason, Sink,
-    balancer::{ASK_GAP, AskShare, Health, HeldShare, Listed},
-    conntrack::Side,
+    balancer::{ASK_GAP, AskShare, Health, HeldShare},
+    conntrack::{Flow, Side},
     migration::Message,
     pipeline::CtState,
     ports::Phase,
@@ -58,10 +60,16 @@ pub enum Event {
     AskedShare(ObjectRef, Box<AskShare>, Version),
     /// The answer.
     HeldShare(TenantId, Box<HeldShare>),
-    /// A datagram from this port waits for that pool's members to list its flows.
-    List(ObjectRef, Id, Box<FlowKey>),
-    /// An answer.
-    Listed(TenantId, Box<Listed>),
+    /// The member on this port needs a lease on that client's flow of datagrams.
+    Claim(ObjectRef, Box<(claims::Key, Id)>),
+    /// This port's VM would open that flow of datagrams, which another member may have.
+    Search(ObjectRef, Box<Flow>),
+    /// Either of those, once the packet in hand waits or is stored.
+    Afterwards(Box<Event>),
+    /// This port's host picks again for that flow of datagrams.
+    Replaces(ObjectRef, Box<Flow>),
+    /// An agent's message about such a flow, for this port.
+    Datagrams(HostId, ObjectRef, Box<Message>),
     /// A listener's limit has refused a connection.
     Refused(ObjectRef),
 }
@@ -109,7 +117,7 @@ pub fn disown(
     {
         let connection = meta.quoted.map_or(meta.key, FlowKey::reversed).into();
         let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
-        let message = Message::Sought { member, connection, is_here: false };
+        let message = Message::Sought { member, connection, is_here: false, evidence: None };
         effects.push(SideEffect::Send(HostRef { id: header.sender, tunnel }, port, message));
     }
 }
@@ -129,6 +137,9 @@ pub fn answer(
         (question, Some(to)) if local.is_none() && asker.id == header.sender => {
             Some(SideEffect::Send(to.host, port, question))
         }
+        (Message::Seek(seek), _) if seek.connection.key().protocol != protocol::TCP => {
+            Some(SideEffect::Balancer(Event::Datagrams(asker.id, port, Message::Seek(seek).into())))
+        }
         (Message::Seek(seek), _) => {
             let (member, connection) = (seek.member, seek.connection);
             let view = local.and_then(|it| host.of_port(it).ok());
@@ -140,16 +151,11 @@ pub fn answer(
             }
             let is_here = view
                 .is_some_and(|it| it.has_connection(member, &connection.key(), seek.transport()));
-            Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
-        }
-        (Message::List { member, first, client, .. }, _) => {
-            let local = local?;
-            // A run takes its table only at the guest's first frame.
-            if local.attachment().should_probe(local.table(), host.now) {
-                return Some(SideEffect::Port(local.index(), crate::ports::Event::Called));
-            }
-            let listed = datagrams::list(host, local, (member, first), client)?;
-            Some(SideEffect::Send(asker, port, Message::Listed(listed)))
+            Some(SideEffect::Send(
+                asker,
+                port,
+                Message::Sought { member, connection, is_here, evidence: None },
+            ))
         }
         (Message::AskShare(ask), _) => {
             Some(SideEffect::Balancer(Event::AskedShare(port, ask, header.version)))
@@ -181,12 +187,14 @@ impl Executor {
     pub fn update_balancers(&mut self, tenant: TenantId, written: impl Iterator<Item = Id>) {
         let Some(balancers) = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref())
         else {
+            self.note_written(tenant, &[]);
             return;
         };
         let written = Vec::from_iter(written);
         for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
             self.update_monitor(ObjectRef { tenant, id });
         }
+        self.note_written(tenant, &written);
         written.into_iter().for_each(|id| _ = self.update_limits(ObjectRef { tenant, id }));
     }
 
@@ -201,8 +209,11 @@ impl Executor {
                 }
             }
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
-            Event::List(port, pool, key) => _ = self.ask_for_lists(port, pool, &key, sink),
-            Event::Listed(tenant, listed) => _ = self.hear_list(tenant, *listed),
+            Event::Claim(port, flow) => _ = self.begin_claim(port, *flow, sink),
+            Event::Search(port, flow) => _ = self.begin_search(port, *flow, sink),
+            Event::Afterwards(event) => self.claims.next = Some(*event),
+            Event::Replaces(port, flow) => self.note_pick(port, &flow),
+            Event::Datagrams(from, port, it) => _ = self.hear_of_datagrams((from, port), *it, sink),
             Event::Count(holder) => self.count(holder, true, sink),
             Event::AskedShare(port, ask, version) => {
                 let asker = ask.asker;

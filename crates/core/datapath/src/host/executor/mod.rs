@@ -23,7 +23,7 @@ use meshgate_wire::{
 use super::{
     addresses::Addresses,
     advertiser::Advertiser,
-    balancer::{Listeners, Monitors},
+    balancer::{Claims, Listeners, Monitors},
     bridge::{Echoes, Members, Proofs},
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
@@ -92,6 +92,7 @@ pub struct Executor {
     pub qos: Qos,
     pub monitors: Monitors,
     pub listeners: Listeners,
+    pub claims: Claims,
     pub cuts: super::cuts::Cuts,
     pub advertiser: Advertiser,
     /// No port needs to be reconciled before this.
@@ -136,6 +137,7 @@ impl Executor {
             qos: Qos::default(),
             monitors: Monitors::default(),
             listeners: Listeners::default(),
+            claims: Claims::new(seed),
             cuts: Default::default(),
             advertiser: Advertiser::default(),
             ports_due: now,
@@ -162,6 +164,7 @@ impl Executor {
         self.ports_due
             .min(self.addresses.due())
             .min(self.monitors.due())
+            .min(self.claims.due)
             .min(self.cuts.due(&self.flows).max(self.now))
             .min(self.gateways.due())
             .min(config.max(self.now))
@@ -182,6 +185,7 @@ impl Executor {
             self.drain(sink);
         }
         self.run_cuts(sink);
+        self.run_claims(sink);
         self.run_monitors(sink);
         self.send_due_advertisements(sink);
         self.end_gateway_check(sink);
@@ -443,12 +447,18 @@ impl Executor {
             }
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
                 if came == self.now
-                    && !matches!(wait, Wait::Gateway | Wait::Renewal(_) | Wait::Answer(_))
+                    && !matches!(
+                        wait,
+                        Wait::Gateway | Wait::Renewal(_) | Wait::Answer(_) | Wait::Claim(_)
+                    )
                 {
                     self.output.stats.count(Counter::Held);
                 }
                 let work = Work { entry: *entry, bytes: bytes.to_vec(), came };
                 self.queues.defer(work, (wait, port), reason);
+                if let Wait::Claim(_) = wait {
+                    self.begin_awaited(sink);
+                }
             }
             Verdict::Defer(Wait::Migration, ..) => return Err(DropReason::HoldFull),
             Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => {
@@ -546,6 +556,7 @@ impl Executor {
         let (port, index, now) = (update.port, update.port_index, self.now);
         let changed = update.commit(packet, &mut self.flows, now)?;
         self.count_balanced(update, packet);
+        self.begin_awaited(sink);
         if is_first_fragment(packet) {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
@@ -554,7 +565,9 @@ impl Executor {
             self.log_acceptance(update, &packet.meta(), sink);
         }
         let Some(flow) = changed else { return Ok(()) };
-        self.report_datagrams(update, &flow, sink);
+        if update.is_new() && flow.is_balanced_datagram() {
+            self.lease_new(update, &flow);
+        }
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
         }
@@ -644,6 +657,8 @@ impl Executor {
             replicator: &self.replicator,
             monitors: &self.monitors,
             listeners: &self.listeners,
+            claims: &self.claims,
+            uptime_on_waking: self.uptime_on_waking,
             now: *now,
             awake_since: self.awake_since,
         }

@@ -9,8 +9,8 @@ use meshgate_wire::{
 use super::{groups_of, member, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::{Service, link_to},
-    conntrack::{Flow, Found, Origin, Side},
+    balancer::{CLAIM_WAIT, Service, link_to},
+    conntrack::{Flow, Found, Origin, Pick, Side},
     pipeline::{
         CtState, FollowUp, Plan, Rejection, Sender, View, acl,
         conntrack::{self, Packet},
@@ -43,7 +43,13 @@ pub fn request<'a>(
             found.flow.peer,
             established::follow(view, packet, found, |it| check(view, service, it))?,
         ),
-        None => open(view, service, packet).map(|flow| (flow.peer, CtState::New(flow)))?,
+        None => {
+            let flow = open(view, service, packet)?;
+            let is_sure =
+                !view.may_lack_picks && on_tuple.is_none_or(|it| it.flow.pick() == Pick::Sure);
+            let flow = flow.with_pick(flow.peer, if is_sure { Pick::Sure } else { Pick::Guessed });
+            (flow.peer, CtState::New(flow))
+        }
     };
     let port = service.member(member).and_then(|(_, port)| view.tenant.ports.get(port));
     let follow_up = found.map_or(FollowUp::None, |it| FollowUp::Cut(it.slot));
@@ -70,6 +76,7 @@ fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) ->
             !pool.candidates(key).contains(&Some(flow.peer))
                 || !pool.has_leases(key, flow.peer, view.now)
         }
+        _ if is_unclaimed(view, flow) => true,
         _ => !keeps_datagrams(service, flow.peer) || may_be_outdated(view, flow),
     }
 }
@@ -78,7 +85,15 @@ fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) ->
 fn may_be_outdated(view: &View, flow: &Flow) -> bool {
     view.lineage.origin(flow) != Origin::Own
         && view.now < view.knows_balanced_from
-        && !view.picks.have_expired(view.now)
+        && view.may_lack_picks
+}
+
+/// Whether a guess has yet to win its claim, so that another member may have the flow.
+fn is_unclaimed(view: &View, flow: &Flow) -> bool {
+    flow.pick() == Pick::Guessed
+        && view.may_lack_picks
+        && !flow.proto.has_answered(Side::Peer)
+        && view.now >= flow.changed + CLAIM_WAIT
 }
 
 fn keeps_datagrams(service: Service, member: Id) -> bool {
@@ -93,13 +108,7 @@ fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejectio
     } else {
         FollowUp::None
     };
-    let mut holders =
-        view.picks.members_with(packet.key, view.now).filter(|&id| keeps_datagrams(service, id));
-    let peer = match holders.next() {
-        None => service.pool.pick(&packet.key),
-        // Nothing says which of two has had it last.
-        holder => holder.xor(holders.next()),
-    };
+    let peer = service.pool.pick(&packet.key);
     let peer = peer.ok_or(Rejection { reason: DropReason::NoMember, follow_up })?;
     Ok(Flow { peer, ..flow })
 }

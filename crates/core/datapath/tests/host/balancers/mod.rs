@@ -1,6 +1,7 @@
 //! Load balancers: who gets a connection, and what ends one.
 
 mod chaos;
+mod claims;
 mod datagrams;
 mod earlier_picks;
 mod fragments;

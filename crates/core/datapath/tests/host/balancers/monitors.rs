@@ -7,16 +7,16 @@ use meshgate_model::Monitor;
 use super::*;
 
 /// A TCP monitor checks every second. Two failures take a member out, and one success brings it back.
-struct Monitored {
-    site: Site,
+pub(super) struct Monitored {
+    pub site: Site,
     /// The members whose port is closed.
-    closed: BTreeSet<usize>,
+    pub closed: BTreeSet<usize>,
     /// This member answers its checks only once it is no longer named here.
     hung: Option<usize>,
 }
 
 impl Monitored {
-    fn new(members: usize, closed: impl IntoIterator<Item = usize>) -> Self {
+    pub fn new(members: usize, closed: impl IntoIterator<Item = usize>) -> Self {
         let mut site = Site::new(false, members);
         site.world.diverts =
             |to, frame| to != Party::Outside && frame[34..36] >= 60_000_u16.to_be_bytes()[..];
@@ -48,14 +48,14 @@ impl Monitored {
     }
 
     /// Its second member is a backup.
-    fn with_backup() -> Self {
+    pub fn with_backup() -> Self {
         let mut it = Self::new(2, []);
         it.site.edit_member(1, |member| member.is_backup = true);
         it
     }
 
     /// The guests answer their checks meanwhile.
-    fn wait(&mut self, millis: u64) {
+    pub fn wait(&mut self, millis: u64) {
         let Site { world, members, .. } = &mut self.site;
         for _ in 0..millis / 10 {
             world.wait(10);
@@ -236,7 +236,7 @@ fn a_host_that_has_lost_its_table_awaits_no_list_from_a_member_that_is_out() {
 }
 
 #[test]
-fn a_restarted_gateway_waits_for_no_list_from_a_member_that_is_out() {
+fn a_restarted_gateway_waits_for_no_answer_from_a_member_that_is_out() {
     let mut it = Monitored::new(2, []);
     let world = &mut it.site.world;
     world.hosts[0].kill();

@@ -1,4 +1,4 @@
-//! A chooser picks only a member that has a weight and passes its checks, by those weights, and once for a flow of datagrams.
+//! A chooser picks only a member that has a weight and passes its checks, by those weights. A flow of datagrams keeps its member.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use crate::{
     Coverage,
     checks::{Verdict, require},
     scenario::{Fault, Node, Scenario, ms},
-    workload::{Connection, History, Party, Protocol, Sent, State, Step},
+    workload::{Connection, Guests, History, Party, Protocol, Sent, State, Step},
 };
 
 /// The workload's monitors check this often, wait as long for an answer, and take one failure for a verdict.
@@ -58,24 +58,24 @@ struct Socket {
 #[derive(Clone, Copy, Debug)]
 struct Holder {
     member: Id,
+    /// What its host held at the first of them.
     since: Version,
-    first_at: Now,
     last_at: Now,
     /// When the client of the latest had booted.
     booted_at: Now,
-    /// They have been sent to another too, which may have kept their flow.
-    is_shared: bool,
 }
 
 #[derive(Default)]
 pub struct Choices {
     sockets: BTreeMap<SocketKey, Socket>,
     /// For each VM: when it last passed a check, and when it has refused one since.
-    checks: BTreeMap<ObjectRef, (Now, Option<Now>)>,
+    checks: BTreeMap<(ObjectRef, Protocol), (Now, Option<Now>)>,
+    /// Since when each has passed all checks for datagrams, without a gap.
+    well_since: BTreeMap<ObjectRef, Now>,
 }
 
 /// Whether agents have heard each other at once in all of that time. A gateway may have been down.
-fn is_calm(scenario: &Scenario, span: Range<Now>) -> bool {
+fn were_all_heard(scenario: &Scenario, span: Range<Now>) -> bool {
     !scenario.faults.iter().any(|episode| {
         let lingers = match &episode.fault {
             Fault::Delay(most)
@@ -117,7 +117,10 @@ fn count_heavy_picks(
 }
 
 impl Choices {
-    pub fn checked(&mut self, vm: ObjectRef, has_passed: bool, now: Now) {
+    pub fn checked(&mut self, vm: (ObjectRef, Protocol), has_passed: bool, now: Now) {
+        if vm.1 == Protocol::Udp && !self.is_well(vm.0, now) {
+            self.well_since.insert(vm.0, now);
+        }
         match self.checks.get_mut(&vm) {
             _ if has_passed => _ = self.checks.insert(vm, (now, None)),
             Some((_, refused_at)) => _ = refused_at.get_or_insert(now),
@@ -125,7 +128,19 @@ impl Choices {
         }
     }
 
-    fn healthy_until(&self, vm: ObjectRef) -> Option<Now> {
+    fn is_well(&self, vm: ObjectRef, now: Now) -> bool {
+        let last = self.checks.get(&(vm, Protocol::Udp));
+        last.is_some_and(|it| it.1.is_none() && now <= it.0 + CHECK_GAP + FLIGHT)
+    }
+
+    /// Whether a monitor may have had a member out since then, for a check or for its host's silence.
+    fn may_have_been_out(&self, vm: ObjectRef, scenario: &Scenario, span: Range<Now>) -> bool {
+        let from = span.start.saturating_sub(3 * CHECK_GAP);
+        let was_well = self.is_well(vm, span.end) && self.well_since[&vm] <= from;
+        !(was_well && were_all_heard(scenario, from..span.end))
+    }
+
+    fn healthy_until(&self, vm: (ObjectRef, Protocol)) -> Option<Now> {
         let &(passed_at, refused_at) = self.checks.get(&vm)?;
         let verdict_at =
             refused_at.unwrap_or(Now::MAX).clamp(passed_at + CHECK_GAP, passed_at + 2 * CHECK_GAP);
@@ -164,7 +179,6 @@ impl Choices {
             ));
         };
         let socket = self.socket(choice);
-        socket.check_stays(choice, (history, scenario, now), coverage)?;
         let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port)
             || protocol == Protocol::Udp && socket.has_had_its_port(choice, history);
         if !is_known && protocol == Protocol::Tcp && sent.step != Step::Open {
@@ -198,8 +212,12 @@ impl Choices {
         coverage.count("balancer: a pick has a weight");
 
         let vm = ObjectRef { tenant, id: member.port.unwrap_or_default() };
-        if is_monitored && is_calm(scenario, picked_at.saturating_sub(2 * CHECK_GAP)..now) {
-            let until = self.healthy_until(vm);
+        // Any frame of a guest passes a check for datagrams, so only TCP's are known exactly.
+        if is_monitored
+            && protocol == Protocol::Tcp
+            && were_all_heard(scenario, picked_at.saturating_sub(2 * CHECK_GAP)..now)
+        {
+            let until = self.healthy_until((vm, protocol));
             require!(
                 Some(picked_at) <= until,
                 "verdict",
@@ -217,17 +235,56 @@ impl Choices {
     pub fn arrived(
         &mut self,
         choice @ &Choice { member, version, sent, connection, .. }: &Choice,
-        now: Now,
-    ) {
-        let socket = self.socket(choice);
-        if connection.protocol == Protocol::Udp {
-            let is_shared = socket.picks > 1;
-            let (last_at, booted_at) = (sent.at, connection.booted_at);
-            let new =
-                Holder { member, since: version, first_at: now, last_at, booted_at, is_shared };
-            let holder = socket.holder.get_or_insert(new);
-            holder.last_at = holder.last_at.max(last_at);
+        (history, scenario, now): (&History, &Scenario, Now),
+        guests: &Guests,
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        let (socket, tenant, booted_at) =
+            (self.socket(choice), tenant_of(connection), connection.booted_at);
+        if connection.protocol != Protocol::Udp {
+            return Ok(());
         }
+        // A boot ends every socket. If its host lacks the old one's flow, the next is judged by itself.
+        let has_ended = |it: &Holder| {
+            now >= it.last_at + LEAST_IDLE
+                || it.booted_at != booted_at && !socket.has_one_table(choice, history)
+        };
+        let mut next = Holder { member, since: version, last_at: now, booted_at };
+        if let Some(holder) = socket.holder.filter(|it| !has_ended(it)) {
+            let states = history.since(tenant, holder.since);
+            let serving = |state| config::serving(state, holder.member, connection);
+            let first = states.first().and_then(|it| Some((it, serving(it)?)));
+            let has_stayed = first.is_some_and(|(state, first)| {
+                let vm = ObjectRef { tenant, id: first.port.unwrap_or_default() };
+                states.iter().all(|it| serving(it).is_some_and(|it| it.port == first.port))
+                    && guests.stopped_at(vm) < holder.last_at
+                    && !(config::is_monitored(state, first)
+                        && self.may_have_been_out(vm, scenario, holder.last_at..now))
+            });
+            // A deletion holds only once the chooser or the member's host has it.
+            let is_deleted = version < holder.since
+                && states
+                    .first()
+                    .is_some_and(|it| config::serving(it, member, connection).is_none());
+            if is_deleted {
+                return Ok(());
+            } else if has_stayed {
+                require!(
+                    member == holder.member,
+                    "mistranslated",
+                    "{sent:?} left {holder:?} for {member:?} in {connection:?}"
+                );
+                coverage.count(match connection.client {
+                    Some(_) => "balancer: a VM's datagram keeps its member",
+                    None => "balancer: the outside's datagram keeps its member",
+                });
+            }
+            if member == holder.member {
+                next.since = holder.since;
+            }
+        }
+        self.socket(choice).holder = Some(next);
+        Ok(())
     }
 }
 
@@ -258,43 +315,5 @@ impl Socket {
         let mut places = history.since(tenant_of(connection), self.since).iter().map(place_in);
         places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)))
             && !all.iter().any(|it| it.is_forgotten && key(it) == key(connection))
-    }
-
-    fn check_stays(
-        &mut self,
-        choice @ &Choice { member, sent, connection, .. }: &Choice,
-        (history, scenario, now): (&History, &Scenario, Now),
-        coverage: &mut Coverage,
-    ) -> Verdict {
-        // A boot ends every socket. If its host lacks the old one's flow, the next is judged by itself.
-        let has_booted = self.holder.is_some_and(|it| it.booted_at < connection.booted_at);
-        if has_booted && !self.has_one_table(choice, history) {
-            (self.holder, self.picks) = (None, 0);
-        }
-        let has_moved = self.may_have_moved(connection);
-        let Some(holder) = self.holder.as_mut().filter(|it| !it.is_shared) else { return Ok(()) };
-        let states = history.since(tenant_of(connection), holder.since);
-        let port_in = |it: &State| config::serving(it, holder.member, connection)?.port;
-        let mut ports = states.iter().map(port_in);
-        let has_stayed =
-            ports.next().flatten().is_some_and(|first| ports.all(|it| it == Some(first)));
-        // A moved client's host can ask a member that has answered, whatever else has failed.
-        let is_known = connection.client.is_some() && (!has_moved || connection.is_accepted)
-            || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
-        holder.booted_at = holder.booted_at.max(connection.booted_at);
-        let is_latest = connection.booted_at == holder.booted_at;
-        if has_stayed && is_known && is_latest && now < holder.last_at + LEAST_IDLE {
-            require!(
-                member == holder.member,
-                "mistranslated",
-                "{sent:?} left {holder:?} for {member:?} in {connection:?}"
-            );
-            coverage.count(match connection.client {
-                Some(_) => "balancer: a VM's datagram keeps its member",
-                None => "balancer: the outside's datagram keeps its member",
-            });
-        }
-        holder.is_shared = member != holder.member;
-        Ok(())
     }
 }

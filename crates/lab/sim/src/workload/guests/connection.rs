@@ -152,6 +152,11 @@ pub struct Sent {
 }
 
 impl Guests {
+    /// When that guest last lost all its sockets.
+    pub fn stopped_at(&self, vm: ObjectRef) -> Now {
+        self.vms.get(&vm).map_or(Now::ZERO, |it| it.stopped_at)
+    }
+
     pub fn open(
         &mut self,
         call: (Party, SocketAddrV4, Protocol),
@@ -186,9 +191,7 @@ impl Guests {
             first_sequence: (index as u32).wrapping_mul(0x9e37_79b9),
             since: [client.map_or(Version::ZERO, held), Version::ZERO],
             opened_at: io.now,
-            booted_at: client
-                .and_then(|it| self.vms.get(&it))
-                .map_or(Now::ZERO, |it| it.stopped_at),
+            booted_at: client.map_or(Now::ZERO, |it| self.stopped_at(it)),
             called_at: io.now,
             displaced_at: None,
             is_accepted: false,

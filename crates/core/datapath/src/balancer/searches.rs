@@ -1,0 +1,111 @@
+//! A chooser that may have missed a flow of datagrams asks all members for it before it picks one.
+//!
+//! That only saves the datagram: a member that is picked wrongly loses its [claim](super::claim).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meshgate_model::{Id, TenantId, TokenBucket};
+use meshgate_wire::packet::FlowKey;
+
+use super::{PoolTable, RollCall};
+use crate::time::{Millis, Time};
+
+/// How long a search goes on or counts. No datagram waits longer.
+const LIFE: Millis = Millis(900);
+
+/// A member that has not won a flow this long after it was picked may be dead, and another may have it.
+pub const CLAIM_WAIT: Millis = Millis(200);
+
+const QUESTIONS_PER_S: usize = 20_000;
+const QUESTIONS_AT_ONCE: usize = 16_384;
+
+/// How often each tenant may have a whole pool asked.
+#[derive(Debug, Default)]
+pub struct Allowance(BTreeMap<TenantId, TokenBucket>);
+
+impl Allowance {
+    pub fn take(&mut self, tenant: TenantId, pool: &PoolTable, now: Time) -> bool {
+        let now = now.since(Time::ZERO).into();
+        if !self.0.contains_key(&tenant) {
+            self.0.retain(|_, it| !it.time_to_fill(now).is_zero());
+        }
+        self.0.entry(tenant).or_default().take(
+            pool.len() + 1,
+            QUESTIONS_PER_S,
+            QUESTIONS_AT_ONCE,
+            now,
+        )
+    }
+}
+
+type Key = (TenantId, FlowKey);
+
+/// `T` is what the chooser keeps with each.
+#[derive(Debug)]
+pub struct Searches<T> {
+    all: BTreeMap<Key, (Option<RollCall<()>>, T)>,
+    ends: VecDeque<(Time, Key)>,
+    allowance: Allowance,
+}
+
+impl<T> Default for Searches<T> {
+    fn default() -> Self {
+        Self { all: BTreeMap::new(), ends: VecDeque::new(), allowance: Allowance::default() }
+    }
+}
+
+impl<T: Copy> Searches<T> {
+    /// Begins one, unless there has just been one or the tenant has had too many.
+    pub fn begin(&mut self, key: Key, (pool, context): (&PoolTable, T), now: Time) {
+        self.expire(now);
+        if !self.all.contains_key(&key) && self.allowance.take(key.0, pool, now) {
+            self.all.insert(key, (Some(RollCall::default()), context));
+            self.ends.push_back((now + LIFE, key));
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while let Some((_, key)) = self.ends.pop_front_if(|it| it.0 <= now) {
+            self.all.remove(&key);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn is_over(&self, key: Key) -> bool {
+        self.all.get(&key).is_some_and(|it| it.0.is_none())
+    }
+
+    /// The context of one that goes on.
+    pub fn open(&self, key: Key) -> Option<T> {
+        self.all.get(&key).filter(|it| it.0.is_some()).map(|it| it.1)
+    }
+
+    pub fn all_open(&self) -> Vec<Key> {
+        self.all.iter().filter(|it| it.1.0.is_some()).map(|it| *it.0).collect()
+    }
+
+    /// The members to ask now. The search is over once all have said no or have stayed silent.
+    pub fn poll(
+        &mut self,
+        key: Key,
+        (pool, has_host): (&PoolTable, impl Fn(Id) -> bool),
+        now: Time,
+    ) -> Vec<Id> {
+        let Some((roll, _)) = self.all.get_mut(&key) else { return Vec::new() };
+        let may_keep = |&id: &Id| pool.port_that_keeps_datagrams(id).is_some_and(&has_host);
+        let after = |id| pool.members_after(id).find(may_keep);
+        let asked = roll.iter_mut().flat_map(|it| it.poll(after, now)).map(|it| it.0).collect();
+        roll.take_if(|it| it.is_over());
+        asked
+    }
+
+    /// Takes a member's answer. A yes ends the search.
+    pub fn hear(&mut self, key: Key, member: Id, has_it: bool) {
+        if let Some((roll, _)) = self.all.get_mut(&key) {
+            roll.take_if(|it| it.hear(member, ()) && has_it);
+        }
+    }
+}

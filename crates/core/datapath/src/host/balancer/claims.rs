@@ -1,0 +1,391 @@
+//! A member's host passes a datagram only under a lease, which a [claim](crate::balancer::Claim) gives it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
+
+use super::Event;
+use crate::{
+    DropReason, Sink,
+    balancer::{
+        ASK_GAP, Allowance, Claim, Claiming, Evidence, Facts, Holding, LEASE, Notes, Outcome,
+        Searches, Seek,
+    },
+    conntrack::{Flow, Found},
+    host::{
+        commit::FlowUpdate,
+        executor::Executor,
+        queue::Wait,
+        verdict::{SideEffect, Verdict},
+        view::HostView,
+    },
+    migration::Message,
+    pipeline::CtState,
+    ports::{LocalPort, Phase},
+    recovery::digest_of,
+    time::{Millis, Time},
+};
+
+/// A packet renews a lease that is this old.
+const RENEW_AFTER: Millis = Millis(1_500);
+
+/// How long a claim goes on. No packet waits longer.
+const CLAIM_TIME: Millis = Millis(900);
+
+/// A member that has lost claims again no sooner.
+const LOSS_TIME: Millis = Millis(100);
+
+/// Stands for the one witness of a VM's flow, which is whichever host has that VM.
+const CLIENTS_HOST: HostId = HostId(0);
+
+/// A client's tuple, and the member that claims it.
+pub type Key = (TenantId, FlowKey, Id);
+
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub claim: Claim,
+    /// The member's port, and the client's.
+    port: ObjectRef,
+    pub client: Id,
+    nonce: u64,
+    /// The lease that it is to replace.
+    stamp: Option<u32>,
+    /// A win is kept until a datagram has opened the flow.
+    pub outcome: Option<Outcome>,
+    ends_at: Time,
+}
+
+/// What a host knows of balanced datagrams, besides their flows. Its times are the machine's, which run through a pause.
+pub struct Claims {
+    pub(super) attempts: BTreeMap<Key, Attempt>,
+    pub(super) notes: Notes,
+    /// Each with the client's port, and the flow that it would open.
+    pub(super) searches: Searches<(ObjectRef, Flow)>,
+    /// When each member was last written, and in which version. It may have been down just before.
+    written: BTreeMap<ObjectRef, (Time, Version)>,
+    silent: BTreeSet<HostId>,
+    allowance: Allowance,
+    /// It begins once the packet in hand waits or is stored, since all its answers may come from this host.
+    pub(super) next: Option<Event>,
+    /// By the host's clock.
+    pub due: Time,
+}
+
+impl Claims {
+    pub fn new(seed: u64) -> Self {
+        let (attempts, searches, written, silent, allowance, next) = Default::default();
+        let (notes, due) = (Notes::new(seed), Time::NEVER);
+        Self { attempts, notes, searches, written, silent, allowance, next, due }
+    }
+}
+
+pub(super) fn wait_for(tuple: &FlowKey) -> Wait {
+    Wait::Claim(tuple.source_port)
+}
+
+/// Holds a packet of a member's flow of datagrams while that has no lease.
+#[inline(never)]
+pub fn check(
+    host: &HostView,
+    local: &LocalPort,
+    ct_state: &CtState,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    let (CtState::New(flow) | CtState::Established(Found { flow, .. })) = ct_state else {
+        return None;
+    };
+    let (port, member) = (local.id(), host.of_port(local).ok()?.member_of(flow)?.1);
+    let key = (port.tenant, flow.original, member);
+    let (attempt, age) = (host.claims.attempts.get(&key), host.age_of_lease(local, member, flow));
+    let claim = || Event::Afterwards(Event::Claim(port, Box::new((key, flow.peer))).into());
+    if let Some(age) = age {
+        if age >= RENEW_AFTER && attempt.is_none() {
+            effects.push(SideEffect::Balancer(claim()));
+        }
+        return None;
+    }
+    let has_won = |it: &Attempt| {
+        it.outcome == Some(Outcome::Won) && it.client == flow.peer && host.uptime() < it.ends_at
+    };
+    if matches!(ct_state, CtState::New(_)) && attempt.is_some_and(has_won) {
+        return None;
+    }
+    effects.push(SideEffect::Balancer(claim()));
+    Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
+}
+
+impl HostView<'_> {
+    /// `None` if it has ended, or is from before the member's last edit or its arrival here.
+    fn age_of_lease(&self, local: &LocalPort, member: Id, flow: &Flow) -> Option<Millis> {
+        let age = flow.age_of_lease(self.uptime())?;
+        let written = self.claims.written.get(&ObjectRef { id: member, ..local.id() });
+        let is_valid = age < LEASE
+            && age <= self.now.since(local.stay_began())
+            && written.is_none_or(|it| age <= self.uptime().since(it.0));
+        is_valid.then_some(age)
+    }
+
+    /// How long ago a flow's last lease began. One of release 0.3.0 has had none, so its last packet counts.
+    pub(super) fn age_of_hold(&self, flow: &Flow) -> Millis {
+        flow.age_of_lease(self.uptime()).unwrap_or(self.now.since(flow.seen))
+    }
+
+    /// The flow that a member on this port has from that client, whatever the config now allows.
+    pub(super) fn held_flow(&self, port: ObjectRef, key: Key, client: Id) -> Option<Found> {
+        let (tenant, tuple, member) = key;
+        let found = self.flows.find_translated(self.ports.index_of(port)?, &tuple, self.now)?;
+        let member =
+            self.config.tenant(tenant)?.balancers.as_ref().and_then(|it| it.member(member));
+        let end = (found.flow.reply.source, found.flow.reply.source_port);
+        let is_its = found.flow.is_balanced_datagram()
+            && found.flow.peer == client
+            && member.is_none_or(|it| (it.address, it.protocol_port) == end);
+        is_its.then_some(found)
+    }
+}
+
+impl Executor {
+    /// Follows the objects that an update has written or deleted.
+    pub(super) fn note_written(&mut self, tenant: TenantId, written: &[Id]) -> Option<()> {
+        let now = self.uptime(self.now);
+        let config = self.config.tenants.get_mut(&tenant)?;
+        let Some(balancers) = config.balancers.as_mut() else {
+            let all = ObjectRef { tenant, id: Id(0) }..=ObjectRef { tenant, id: Id(u64::MAX) };
+            self.claims.written.extract_if(all, |_, _| true).for_each(drop);
+            return None;
+        };
+        balancers.edited_at.get_or_insert(config.version);
+        for &id in written {
+            match balancers.member(id) {
+                Some(_) => {
+                    self.claims.written.insert(ObjectRef { tenant, id }, (now, config.version))
+                }
+                None => self.claims.written.remove(&ObjectRef { tenant, id }),
+            };
+        }
+        Some(())
+    }
+
+    /// Call it when a packet has begun to wait for a claim, or has changed its flow.
+    #[inline(always)]
+    pub fn begin_awaited(&mut self, sink: &mut dyn Sink) {
+        if let Some(event) = self.claims.next.take() {
+            self.balancer_event(event, sink);
+        }
+    }
+
+    pub(super) fn begin_claim(
+        &mut self,
+        port: ObjectRef,
+        (key @ (tenant, _, member), client): (Key, Id),
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let (host, now) = (self.view(), self.uptime(self.now));
+        if self.claims.attempts.get(&key).is_some_and(|it| now < it.ends_at) {
+            return None;
+        }
+        let (local, pool) =
+            (host.ports.find(port)?, host.pool_of(ObjectRef { tenant, id: member })?.1);
+        let flow = host.held_flow(port, key, client).map(|it| it.flow);
+        let holding = flow.map(|flow| {
+            let leased_at = now.saturating_sub(host.age_of_hold(&flow));
+            let written = self.claims.written.get(&ObjectRef { tenant, id: member });
+            let has_stayed =
+                pool.monitor().is_none() && written.is_none_or(|it| it.1 <= flow.validated);
+            let sure_until = match host.age_of_lease(local, member, &flow) {
+                _ if has_stayed => Time::NEVER,
+                Some(_) => leased_at + LEASE,
+                None => Time::ZERO,
+            };
+            Holding { leased_at, sure_until }
+        });
+        let claim = Claim::new(member, holding, now);
+        let (nonce, stamp) = (self.nonces.draw(), flow.map(|it| it.lease_stamp()));
+        let ends_at = now + CLAIM_TIME;
+        let attempt = Attempt { claim, port, client, nonce, stamp, outcome: None, ends_at };
+        self.claims.attempts.insert(key, attempt);
+        self.claims.due = self.claims.due.min(self.now + ASK_GAP);
+        self.advance_claim(key, sink)
+    }
+
+    /// Repeats the questions that have had no answer.
+    pub fn run_claims(&mut self, sink: &mut dyn Sink) {
+        if self.now < self.claims.due {
+            return;
+        }
+        let now = self.uptime(self.now);
+        self.claims.attempts.retain(|_, it| now < it.ends_at);
+        self.claims.searches.expire(now);
+        let is_idle = self.claims.attempts.is_empty() && self.claims.searches.is_empty();
+        self.claims.due = if is_idle { Time::NEVER } else { self.now + ASK_GAP / 2 };
+        for key in Vec::from_iter(self.claims.attempts.keys().copied()) {
+            self.advance_claim(key, sink);
+        }
+        for key in self.claims.searches.all_open() {
+            self.advance_search(key, sink);
+        }
+    }
+
+    /// Takes an answer about that member. One of release 0.3.0 has no evidence, and is all that its host can say.
+    pub(super) fn hear_evidence(
+        &mut self,
+        (from, (tenant, tuple, member)): (HostId, Key),
+        (has_it, evidence): (bool, Option<&Evidence>),
+        sink: &mut dyn Sink,
+    ) {
+        let (now, gateways) = (self.uptime(self.now), &self.config.fleet.gateways);
+        let mut said =
+            evidence.cloned().unwrap_or(Evidence { is_whole: true, ..Default::default() });
+        let is_gateway = gateways.contains_key(&from);
+        said.is_whole &= !is_gateway || said.gateways == digest_of(gateways.keys());
+        self.claims.silent.remove(&from);
+        let mut heard = Vec::new();
+        let all =
+            self.claims.attempts.range_mut((tenant, tuple, Id(0))..=(tenant, tuple, Id(u64::MAX)));
+        for (&key, it) in all.filter(|it| evidence.is_none_or(|said| said.nonce == it.1.nonce)) {
+            match (key.2 == member, it.client == End::OUTSIDE.port, is_gateway) {
+                (true, true, true) => it.claim.hear_witness(from, &said, now),
+                (true, false, false) => it.claim.hear_witness(CLIENTS_HOST, &said, now),
+                (false, _, false) => it.claim.hear_rival((member, has_it), &said, now),
+                _ => continue,
+            }
+            // Only now: a member that said no before any witness had noted this claim could forget it, and claim unseen.
+            it.claim.hear_notes(&self.claims.notes.read(tenant, (it.client, tuple), now), now);
+            heard.push(key);
+        }
+        heard.into_iter().for_each(|key| _ = self.advance_claim(key, sink));
+    }
+
+    fn witnesses_of(&self, client: Id) -> Vec<HostId> {
+        match client == End::OUTSIDE.port {
+            true => self.config.fleet.gateways.keys().copied().collect(),
+            false => vec![CLIENTS_HOST],
+        }
+    }
+
+    fn advance_claim(
+        &mut self,
+        key @ (tenant, tuple, member): Key,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let &Attempt { port, client, nonce, stamp, .. } =
+            self.claims.attempts.get(&key).filter(|it| it.outcome.is_none())?;
+        let (witnesses, now) = (self.witnesses_of(client), self.uptime(self.now));
+        let Claims { attempts, silent, allowance, .. } = &mut self.claims;
+        let (config, hosts) = (self.config.tenant(tenant)?, &self.config.hosts);
+        let balancers = config.balancers.as_ref()?;
+        let pool = balancers.pool(balancers.member(member)?.pool)?;
+        let has_host = &|id| config.ports.get(id).is_none_or(|it| it.binding(hosts).is_some());
+        let claim = &mut attempts.get_mut(&key).filter(|it| now < it.ends_at)?.claim;
+        let version = config.version;
+        let facts = Facts { pool, has_host, version, witnesses: &witnesses, silent, now };
+        let steps = claim.advance(&facts, || allowance.take(tenant, pool, now));
+        if now >= claim.began + ASK_GAP {
+            silent.extend(witnesses.iter().filter(|&&it| !claim.has_heard(it)));
+        }
+        if let Some(outcome) = steps.outcome {
+            return self.end_claim(key, outcome, sink);
+        }
+        let port_of = |id| Some(ObjectRef { tenant, id: pool.member(id)?.port? });
+        let rivals =
+            Vec::from_iter(steps.rivals.iter().filter_map(|&it| Some((port_of(it.0)?, it))));
+        if let Some(version) = steps.wanted {
+            self.output.want(tenant, Wanted::Version(version), self.now, sink);
+        }
+        let asker = self.config.fleet.me?;
+        let question = |asked, suspects, evicts| {
+            let claim = Some(Claiming {
+                member,
+                nonce,
+                is_new: stamp.is_none(),
+                suspects,
+                evicts,
+                version,
+            });
+            Message::Seek(Box::new(Seek {
+                claim,
+                ..Seek::datagrams(asker, asked, (client, tuple))
+            }))
+        };
+        for witness in steps.witnesses {
+            let question = question(member, steps.suspects.clone(), None);
+            self.tell_witness(witness, (port, client), question, sink);
+        }
+        for (port, (rival, evicts)) in rivals {
+            self.tell_host_of(port, question(rival, Vec::new(), evicts), sink);
+        }
+        Some(())
+    }
+
+    fn tell_witness(
+        &mut self,
+        id: HostId,
+        (port, client): (ObjectRef, Id),
+        message: Message,
+        sink: &mut dyn Sink,
+    ) {
+        match self.config.fleet.gateways.get(&id) {
+            Some(&tunnel) => self.output.state_message(
+                &self.config,
+                HostRef { id, tunnel },
+                port,
+                &message,
+                sink,
+            ),
+            None => self.tell_host_of(ObjectRef { id: client, ..port }, message, sink),
+        }
+    }
+
+    fn end_claim(&mut self, key: Key, outcome: Outcome, sink: &mut dyn Sink) -> Option<()> {
+        let mut attempt = self.claims.attempts.remove(&key)?;
+        let Attempt { port, client, stamp, .. } = attempt;
+        let holder = match outcome {
+            Outcome::Won => attempt.claim.was_contested().then_some(key.2),
+            Outcome::LostTo(holder) => {
+                attempt.ends_at = self.uptime(self.now) + LOSS_TIME;
+                Some(holder)
+            }
+        };
+        if outcome == Outcome::Won {
+            self.queues.retry_key(wait_for(&key.1), port);
+            self.ports.find(port).filter(|it| it.phase() == Phase::Active)?;
+            let held = self.view().held_flow(port, key, client);
+            if held.map(|it| it.flow.lease_stamp()) != stamp {
+                return None;
+            }
+            held.into_iter().for_each(|it| self.lease(&it, attempt.claim.began));
+        }
+        self.claims.attempts.insert(key, Attempt { outcome: Some(outcome), ..attempt });
+        let hint = Message::Carries { member: holder?, connection: key.1.into(), is_new: true };
+        for witness in self.witnesses_of(client) {
+            self.tell_witness(witness, (port, client), hint.clone(), sink);
+        }
+        Some(())
+    }
+
+    /// Gives up a claim for another member's. Its packets begin a new one, which sees that.
+    pub(super) fn withdraw_claim(&mut self, key: Key) {
+        if let Some(it) = self.claims.attempts.remove(&key) {
+            self.queues.retry_key(wait_for(&key.1), it.port);
+        }
+    }
+
+    fn lease(&mut self, found: &Found, began: Time) {
+        // A migration copies again only what has changed.
+        let flow = Flow { changed: self.now, seen: self.now, ..found.flow };
+        self.flows.update(found, &flow.leased_at(began));
+    }
+
+    /// Gives a flow that a datagram has just opened the lease of its claim.
+    #[inline(never)]
+    pub fn lease_new(&mut self, update: &FlowUpdate, flow: &Flow) -> Option<()> {
+        let host = self.view();
+        let (_, member) = host.of_port(host.ports.get(update.port_index)?).ok()?.member_of(flow)?;
+        let key = (update.port.tenant, flow.original, member);
+        let found = host.held_flow(update.port, key, flow.peer)?;
+        let attempt = self.claims.attempts.remove(&key)?;
+        self.lease(&found, attempt.claim.began);
+        Some(())
+    }
+}

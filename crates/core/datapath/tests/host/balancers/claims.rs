@@ -1,0 +1,227 @@
+//! A member gets a datagram only once its host has ruled out that another has the flow.
+
+use std::{cell::RefCell, rc::Rc};
+
+use super::{
+    datagrams::{connect_slowly, receiver},
+    monitors::Monitored,
+    *,
+};
+
+fn send_by(site: &mut Site, gateway: usize, datagram: &Packet) {
+    site.world.gateways[gateway].take_from_outside(&datagram.bytes(), site.world.now);
+}
+
+/// The members that have got anything since the last call, by their places in the pool.
+fn receivers(site: &mut Site) -> Vec<usize> {
+    let place = |party| site.members.iter().position(|it| party == it.1.into());
+    std::mem::take(&mut site.world.arrived).iter().filter_map(|it| place(it.0)).collect()
+}
+
+fn restart_gateway(site: &mut Site, gateway: usize) {
+    site.world.gateways[gateway].restart_with_record(site.world.now);
+    site.world.publish();
+}
+
+/// Only the second of two members takes new flows.
+fn site_with_a_drained_member() -> Site {
+    let mut site = Site::new(false, 2);
+    site.edit_member(0, |it| it.weight = 0);
+    site
+}
+
+#[test]
+fn two_gateways_that_pick_differently_at_once_reach_one_member() {
+    let mut site = site_with_a_drained_member();
+    site.world.gateways[0].is_cut = true;
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    let datagram = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+    let [first, second] = [(); 2].map(|()| {
+        (0..2).for_each(|gateway| send_by(&mut site, gateway, &datagram));
+        site.wait(1_000);
+        receivers(&mut site)
+    });
+    assert_eq!((first.len(), second), (1, first.repeat(2)));
+}
+
+#[test]
+fn a_member_that_only_its_own_host_and_a_dead_gateway_know_keeps_its_flow() {
+    let mut site = Site::new(false, 1);
+    site.world.gateways[0].is_cut = true;
+    site.world.cut(0, true);
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    let flow = connect_slowly(&mut site, Party::Outside, PUBLIC);
+    site.world.gateways[1].is_dead = true;
+    restart_gateway(&mut site, 0);
+    assert_eq!(receiver(&mut site, &flow), None);
+    site.world.gateways[0].is_cut = false;
+    site.world.publish();
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+}
+
+/// Simulator seed 7000009008153.
+#[test]
+fn a_first_datagram_that_its_clients_move_has_overtaken_reaches_no_second_member() {
+    for is_overtaken_by_next in [false, true] {
+        let mut site = site_with_a_drained_member();
+        let (client, other) = (site.client, site.world.connect(site.client, VIP, UDP).unwrap());
+        let (first, slow) =
+            (site.world.packet(client, VIP, Kind::Udp), Rc::new(RefCell::new(None)));
+        let line = slow.clone();
+        site.world.network = Box::new(move |it| {
+            let is_first = line.borrow().is_none();
+            line.borrow_mut().get_or_insert(it.clone());
+            (usize::from(!is_first), false)
+        });
+        assert_eq!(site.world.send(client, &first), None);
+        (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+        site.world.hosts[HOSTS - 1].kill();
+        site.world.move_to(client, 2);
+        assert_eq!(receiver(&mut site, &other), Some(other.server));
+        site.world.arrived.clear();
+        for is_slow_one in [!is_overtaken_by_next, is_overtaken_by_next, false] {
+            match is_slow_one {
+                true => site.world.receive(slow.as_ref().clone().into_inner().unwrap()),
+                false => site.world.inject(client, &first.bytes()),
+            }
+            site.wait(100);
+        }
+        let got = receivers(&mut site);
+        assert!(got.len() >= 2 && got.iter().all(|&it| it == got[0]), "{got:?}");
+    }
+}
+
+#[test]
+fn a_stopped_member_silences_no_others_flows_after_a_gateways_restart() {
+    for has_restarted in [false, true] {
+        let mut site = site_with_a_drained_member();
+        let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        site.world.hosts[0].hypervisor.end(site.members[0].1);
+        site.wait(3_000);
+        if has_restarted {
+            site.world.restart(0, Disk::Kept);
+        }
+        (0..2).for_each(|it| restart_gateway(&mut site, it));
+        assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+        assert!(site.world.connect(Party::Outside, PUBLIC, UDP).is_some());
+    }
+}
+
+#[test]
+fn a_dead_host_silences_no_other_members_open_flow_whatever_becomes_of_the_gateways() {
+    let mut site = site_with_a_drained_member();
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.world.hosts[0].kill();
+    site.world.gateways[1].is_dead = true;
+    site.wait(3_000);
+    restart_gateway(&mut site, 0);
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+    site.world.restart(1, Disk::Kept);
+    site.wait(3_000);
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+}
+
+#[test]
+fn a_member_that_a_flow_has_left_sends_its_client_nothing_more() {
+    for keeps_source in [false, true] {
+        let mut site = Site::new(keeps_source, 1);
+        let open = site.callers().map(|(from, to)| site.world.connect(from, to, UDP).unwrap());
+        site.add_member();
+        site.edit_member(0, |it| it.up = false);
+        for flow in &open {
+            assert_eq!(receiver(&mut site, flow), Some(site.members[1].1.into()));
+        }
+        site.edit_member(0, |it| it.up = true);
+        assert!(open.iter().all(|it| site.world.send(it.server, &it.response).is_none()));
+    }
+}
+
+impl Monitored {
+    fn receivers_by(&mut self, gateway: usize, datagram: &Packet) -> Vec<usize> {
+        send_by(&mut self.site, gateway, datagram);
+        self.wait(1_000);
+        receivers(&mut self.site)
+    }
+
+    /// A flow of the first member, which is then cut off together with the first gateway.
+    fn split() -> (Self, Packet) {
+        let mut it = Self::with_backup();
+        let datagram = it.site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+        assert_eq!(it.receivers_by(0, &datagram), [0]);
+        let side = |node| [0, HOSTS].contains(&node);
+        it.site.world.network =
+            Box::new(move |it| (usize::from(side(it.from) == side(it.to)), false));
+        it.wait(3_000);
+        (0..10).for_each(|_| drop(it.receivers_by(1, &datagram)));
+        assert_eq!(it.receivers_by(1, &datagram), [1]);
+        (it, datagram)
+    }
+}
+
+#[test]
+fn datagrams_leave_a_member_that_fails_its_checks_and_do_not_return() {
+    for (from, to) in Site::new(false, 0).callers() {
+        let mut it = Monitored::with_backup();
+        let datagram = it.site.world.packet(from, to, Kind::Udp);
+        let mut got = Vec::new();
+        for closed in [None, Some(0), None] {
+            it.closed = closed.into_iter().collect();
+            for _ in 0..40 {
+                it.site.world.inject(from, &datagram.bytes());
+                it.wait(100);
+            }
+            got.extend(receivers(&mut it.site));
+        }
+        assert!(got.is_sorted() && got.len() >= 118 && (got[39], got[65]) == (0, 1), "{got:?}");
+    }
+}
+
+#[test]
+fn datagrams_leave_a_monitored_member_whose_host_dies() {
+    for (from, to) in Site::new(false, 0).callers() {
+        let mut it = Monitored::with_backup();
+        let datagram = it.site.world.packet(from, to, Kind::Udp);
+        for member in 0..2 {
+            for _ in 0..30 {
+                it.site.world.inject(from, &datagram.bytes());
+                it.wait(100);
+            }
+            assert_eq!(receivers(&mut it.site).last(), Some(&member));
+            it.site.world.hosts[0].kill();
+        }
+    }
+}
+
+#[test]
+fn a_flow_stays_with_its_later_member_once_a_split_has_ended() {
+    for moved in [None, Some(0), Some(1)] {
+        let (mut it, datagram) = Monitored::split();
+        it.site.world.network = Box::new(|_| (1, false));
+        moved.into_iter().for_each(|at| it.site.world.move_to(it.site.members[at].1, 2));
+        it.wait(3_000);
+        let got = [0, 0, 1].map(|gateway| it.receivers_by(gateway, &datagram)).concat();
+        assert_eq!(got, [1, 1]);
+    }
+}
+
+#[test]
+fn a_flow_that_comes_by_both_sides_of_a_split_has_one_member() {
+    let (mut it, datagram) = Monitored::split();
+    let got = it.receivers_by(0, &datagram);
+    meshgate_testkit::expect_failure("a-split-gives-a-udp-flow-two-members", || {
+        assert!(!got.contains(&0))
+    });
+}
+
+#[test]
+fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams() {
+    let mut site = Site::new(false, 1);
+    site.world.restart(0, Disk::Empty);
+    site.world.send_rarp(site.members[0].1);
+    site.wait(2_000);
+    let flow = site.world.connect(site.client, VIP, UDP);
+    meshgate_testkit::expect_failure("a-member-takes-no-udp-after-a-lost-table", || {
+        assert!(flow.is_some())
+    });
+}
