@@ -188,6 +188,9 @@ impl PoolTable {
     pub fn candidates(&self, key: &FlowKey) -> [Option<Id>; 2] {
         let draw = |spread: &Spread| match self.goes_by_load() {
             true => spread.pick_two(self.hash(key)),
+            false if self.config.as_ref().is_some_and(|it| it.by_source) => {
+                Some((spread.pick_from_all(self.hash(key))?, None))
+            }
             false => Some((spread.pick(self.hash(key))?, None)),
         };
         let drawn = self.spreads[usize::from(key.source.is_ipv6())].iter().find_map(draw);

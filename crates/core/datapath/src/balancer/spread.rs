@@ -26,20 +26,27 @@ impl Race {
         self.winner_but(hash, None)
     }
 
+    fn winner_but(&self, hash: u64, excluded: Option<u64>) -> Option<u64> {
+        first(self.times(hash, excluded))
+    }
+
     /// Each draws an exponential time, at the rate of its weight, and the first wins. Among equal weights
     /// that is the highest draw, which needs no logarithm.
-    fn winner_but(&self, hash: u64, excluded: Option<u64>) -> Option<u64> {
-        let draw = |&(_, name): &(u32, u64)| (mix(hash ^ name.wrapping_mul(ODD)), name);
-        let firsts = self.0.chunk_by(|a, b| a.0 == b.0).filter_map(|equals| {
+    fn times(&self, hash: u64, excluded: Option<u64>) -> impl Iterator<Item = (f64, u64)> {
+        let draw = move |&(_, name): &(u32, u64)| (mix(hash ^ name.wrapping_mul(ODD)), name);
+        self.0.chunk_by(|a, b| a.0 == b.0).filter_map(move |equals| {
             let (draw, name) = equals
                 .iter()
                 .filter(|it| Some(it.1) != excluded)
                 .map(draw)
                 .max_by_key(|it| it.0)?;
             Some((-(draw as f64 / u64::MAX as f64).ln() / f64::from(equals[0].0), name))
-        });
-        firsts.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+        })
     }
+}
+
+fn first(times: impl Iterator<Item = (f64, u64)>) -> Option<u64> {
+    times.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
 }
 
 /// Spreads consecutive ids over all 64 bits.
@@ -73,7 +80,12 @@ impl Spread {
         self.members[self.blocks.winner(mix(hash))? as usize].winner(hash).map(Id)
     }
 
-    /// That member, and another if there is one.
+    /// Draws from all members in one step, so that one which comes or goes moves nothing between others. It reads every member.
+    pub fn pick_from_all(&self, hash: u64) -> Option<Id> {
+        first(self.members.iter().flat_map(|it| it.times(hash, None))).map(Id)
+    }
+
+    /// What [`pick`](Self::pick) gives, and another if there is one.
     pub fn pick_two(&self, hash: u64) -> Option<(Id, Option<Id>)> {
         let block = self.blocks.winner(mix(hash))?;
         let members = &self.members[block as usize];

@@ -508,7 +508,5 @@ fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
         .zip(&after)
         .filter(|(old, new)| old != new && **old != members[60].1.into())
         .count();
-    meshgate_testkit::expect_failure("persistence-in-a-pool-that-has-shrunk", || {
-        assert_eq!(moved, 0)
-    });
+    assert_eq!(moved, 0);
 }
