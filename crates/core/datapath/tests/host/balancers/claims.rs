@@ -217,6 +217,7 @@ fn a_flow_that_comes_by_both_sides_of_a_split_has_one_member() {
 #[test]
 fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams() {
     let mut site = Site::new(false, 1);
+    site.world.connect(site.client, VIP, UDP).unwrap();
     site.world.restart(0, Disk::Empty);
     site.world.send_rarp(site.members[0].1);
     site.wait(2_000);
