@@ -18,4 +18,4 @@ Such a flow gives way to a late table's until it has had a segment, or it would 
 **What remains, and why.** The gateway that carried the SYN may be dead or have restarted too. A repeat and a first SYN are then the same bytes to every living node, and row 78 demands that the first passes.
 A report that is lost or slower than the store's write has the same effect. Expected to fail: `a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too`.
 
-**The simulator keeps its excuse.** Without it, about 100 of 1,872 seeds still gave a repeated SYN another port.
+**The simulator keeps its excuse.** Without it, about 100 of 1,872 seeds still gave a repeated SYN another port. In the four that were read, a gateway's report was missing or later than the term.

@@ -10,7 +10,7 @@
 
 **Test.** `an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send`.
 
-**Cost.** One query to each gateway at such a boot. A silent one is asked for 2 s.
+**Cost.** One query to each gateway at such a boot. A silent one is asked once a second for 192 s.
 
 **A failed attempt** held new datagram flows for up to 100 ms after the boot. That broke `a_booted_guests_first_packet_needs_no_store_gateways_report_or_wait`, which is row 79.
 

@@ -88,22 +88,29 @@ pub fn note_answer(
 impl Executor {
     /// For a translated flow of datagrams that has changed its state, or has had its timer restarted. With a copy at
     /// a second gateway, it outlives the loss of this host's table together with either gateway.
+    /// The usual one is told only of the first answer, which has made it a stream.
     #[inline(never)]
     pub(super) fn copy_to_second_gateway(
         &mut self,
         flow: &Flow,
+        is_first_answer: bool,
         sink: &mut dyn Sink,
     ) -> Option<()> {
         let is_stream = flow.state() == State::Established
-            && (flow.proto.is_stream() || !flow.is_short_service());
+            && (flow.proto.is_stream() || !flow.is_short_service())
+            && !flow.is_from_last_life();
         let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
-        let (usual, all) = (self.gateways.peek(self.now)?.id, &self.config.fleet.gateways);
-        let (&id, &tunnel) = all.range(usual..).chain(all).find(|(id, _)| **id != usual)?;
+        let (usual, all) = (self.gateways.peek(self.now)?, &self.config.fleet.gateways);
+        let second = all.range(usual.id..).chain(all).find(|(id, _)| **id != usual.id);
+        let second = second.map(|(&id, &tunnel)| HostRef { id, tunnel });
+        let usual = (is_first_answer && flow.proto.is_stream()).then_some(usual);
         let local = self.ports.get(flow.port_index)?;
         let (port, Stamp { life, term }) = (local.id(), local.stamp(flow));
         let message = Message::Keep { flow: Translation { life, ..copy }, term };
-        if self.renewals.copies.take(port.tenant, self.now) {
-            self.output.state_message(&self.config, HostRef { id, tunnel }, port, &message, sink);
+        for to in second.into_iter().chain(usual) {
+            if self.renewals.copies.take(port.tenant, self.now) {
+                self.output.state_message(&self.config, to, port, &message, sink);
+            }
         }
         Some(())
     }

@@ -16,17 +16,14 @@ use crate::{
     conntrack::{Flow, NatKind, NatTable, Past, Side},
     effects::{Context, Effect},
     migration::Message,
-    time::{Millis, Time},
+    time::Time,
 };
-
-/// A silent gateway is asked for this long.
-const LONGEST_ASKING: Millis = Millis(2_000);
 
 #[derive(Debug, Default)]
 pub struct Leftovers {
     /// The run for which it has last asked, and for what.
     asked: Option<(u64, Scope)>,
-    /// With the time at which it gives up.
+    /// With the time at which all that a silent gateway has will have expired.
     queries: Option<(Box<Queries>, Time)>,
 }
 
@@ -50,7 +47,7 @@ impl Leftovers {
             let (generation, epoch) = (cx.ownership().holds, cx.epoch());
             let asker = Asker { life: Life::UNKNOWN, term: Id(0), generation, epoch, scope };
             let queries = Queries::new(asker, cx.host.nonces.draw());
-            self.queries = Some((queries.into(), now + LONGEST_ASKING));
+            self.queries = Some((queries.into(), now + WHOLE_AFTER));
         }
         let Some((queries, until)) = &mut self.queries else { return };
         // A gateway before 0.4.0 sends all flows of datagrams, whatever it is asked.
@@ -62,7 +59,7 @@ impl Leftovers {
             }
             _ => None,
         };
-        recall(queries.take_reported(cx.index).into_iter().filter_map(leftover), cx);
+        recall(queries.take_young(cx.index).into_iter().filter_map(leftover), cx);
         if queries.is_answered() || now >= *until {
             return self.queries = None;
         }

@@ -128,19 +128,35 @@ impl Queries {
         }
     }
 
-    /// All flows that have been reported, whether or not they agree.
-    pub fn take_reported(&mut self, port_index: PortIndex) -> Vec<Flow> {
-        flows_of(mem::take(&mut self.reported).iter(), port_index)
+    /// The reported flows that are [young](Translation::is_young), whether or not they agree, each with its reported idle time.
+    pub fn take_young(&mut self, port_index: PortIndex) -> Vec<Flow> {
+        let as_reported = |(it, came): (Translation, Time)| match it.flow(port_index, came) {
+            flow if it.is_handshake() => flow,
+            flow => Flow { proto: Flow::resumed_proto(it.idle_limit()), ..flow },
+        };
+        self.reported.drain(..).filter(|it| it.0.is_young()).map(as_reported).collect()
     }
 
     /// The reported flows that no report contradicts, and that no missing one can. Empty if there is no news.
     pub fn latest_flows(&mut self, port_index: PortIndex) -> Vec<Flow> {
+        match mem::take(&mut self.has_news) {
+            true => self.latest_beside(|_| true, port_index),
+            false => Vec::new(),
+        }
+    }
+
+    /// Those that no missing report can contradict, and that no such rival does.
+    pub fn latest_beside(
+        &self,
+        is_rival: fn(&Translation) -> bool,
+        port_index: PortIndex,
+    ) -> Vec<Flow> {
         // A guest without a life's name is told of other lives' flows too.
-        if !mem::take(&mut self.has_news) || !self.asker.life.is_known() {
+        if !self.asker.life.is_known() {
             return Vec::new();
         }
         let mut disputed = DisputedTuples::default();
-        disputed.sort_out(flows_of(self.reported.iter(), port_index));
+        disputed.sort_out(flows_of(self.reported.iter().filter(|it| is_rival(&it.0)), port_index));
         let mut latest = flows_of(self.reported.iter().filter(|it| it.0.is_latest()), port_index);
         latest.retain(|it| !disputed.involves(it));
         latest
@@ -160,7 +176,7 @@ impl Queries {
     /// The reported flows on which all reports agree, and the number of the other reports.
     pub fn take_flows(&mut self, port_index: PortIndex) -> (Vec<Flow>, usize) {
         debug_assert!(self.is_answered(), "a later report might contradict them");
-        let flows = self.take_reported(port_index);
+        let flows = flows_of(mem::take(&mut self.reported).iter(), port_index);
         let reports = flows.len();
         let agreed = self.disputed.get_or_insert_default().sort_out(flows);
         let disputed = reports - agreed.len();

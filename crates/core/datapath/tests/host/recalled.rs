@@ -120,3 +120,77 @@ fn a_host_that_has_lost_its_state_beside_a_dead_gateway_opens_a_flow_of_datagram
     let opens = world.connect(vm, SERVER, UDP).is_some();
     meshgate_testkit::expect_failure("new-udp-waits-beside-a-dead-gateway", || assert!(opens));
 }
+
+#[test]
+fn a_boot_reserves_no_port_of_a_flow_that_has_expired() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let passed = |world: &mut World| {
+        let all = Vec::from_iter((0..100).map(|_| world.packet(vm, SERVER, Kind::Udp)));
+        all.iter().filter(|it| world.send(vm, it).is_some()).count()
+    };
+    for _ in 0..4 {
+        assert_eq!(passed(&mut world), 100);
+        world.wait(35_000);
+    }
+    world.restart(0, Disk::Empty);
+    world.boot(vm);
+    assert_eq!(passed(&mut world), 100);
+}
+
+#[test]
+fn a_boot_asks_for_the_last_lifes_ports_until_the_gateways_answer() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connect = |world: &mut World| {
+        Vec::from_iter((0..200).map(|_| world.connect(vm, SERVER, UDP).unwrap().response.to))
+    };
+    let old = connect(&mut world);
+    world.hosts[0].kill();
+    world.ignore_queries();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    world.wait(5_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(2_000);
+    assert!(!connect(&mut world).iter().any(|it| old.contains(it)));
+}
+
+#[test]
+fn a_stream_that_has_been_quiet_since_its_first_answer_is_resumed_by_either_gateway() {
+    for dead in [0, 1] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        let seen = world.send(vm, &request).unwrap();
+        world.send(Party::Outside, &seen.1.reply(Kind::Udp)).unwrap();
+        world.wait(40_000);
+        world.gateways[dead].is_dead = true;
+        world.restart(0, Disk::Blank);
+        keep_sending(&mut world, vm);
+        assert_eq!(world.send(vm, &request), Some(seen), "{dead}");
+    }
+}
+
+#[test]
+fn a_gateway_that_returns_with_an_expired_flow_does_not_end_its_sockets_stream() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let send_without = |world: &mut World, dead: usize| {
+        (0..2).for_each(|at| world.gateways[at].is_dead = at == dead);
+        keep_sending(world, vm);
+        world.send(vm, &request).unwrap()
+    };
+    let unanswered = send_without(&mut world, 1);
+    world.wait(35_000);
+    let live = send_without(&mut world, 0);
+    assert_ne!(live, unanswered);
+    world.send(Party::Outside, &live.1.reply(Kind::Udp)).unwrap();
+    world.restart(0, Disk::Blank);
+    assert_eq!(send_without(&mut world, 0), live);
+    world.gateways[0].is_dead = false;
+    world.wait(3_000);
+    assert_eq!(world.send(vm, &request), Some(live));
+}

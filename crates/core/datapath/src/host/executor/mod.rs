@@ -577,7 +577,7 @@ impl Executor {
             local.note_snat_step(&flow, step, now);
         }
         if flow.is_translated_datagram() {
-            self.copy_to_second_gateway(&flow, sink);
+            self.copy_to_second_gateway(&flow, update.is_first_answer(&flow), sink);
         }
         if update.is_from_gateway && update.is_first_answer(&flow) {
             self.gateways.answered(now);
