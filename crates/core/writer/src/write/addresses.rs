@@ -163,7 +163,9 @@ impl<'a> Addresses<'a> {
         let (view, claim) = (self.context.view, self.pool.get(address));
         match claim.and_then(|it| it.release()) {
             None if claim.is_some_and(|it| it.is_held()) => return Err(ClaimError::Taken),
-            Some((by, _)) if by.tenant == self.claimant.tenant => return Ok(()),
+            Some((by, _)) if by.tenant == self.claimant.tenant => {
+                return self.may_take_back(address).then_some(()).ok_or(ClaimError::Unconfirmed);
+            }
             Some((by, at)) if !view.has_rested(by.writer(), at) => {
                 return Err(ClaimError::Resting(view.rest_left(by.writer(), at)));
             }
@@ -171,6 +173,15 @@ impl<'a> Addresses<'a> {
             _ => {}
         }
         self.check_quota(subnet, limits)
+    }
+
+    /// A restore can bring back a project's claim to an address that another has had since.
+    fn may_take_back(&self, address: Ipv4Addr) -> bool {
+        releases::of(&self.releases, Held::Address(address.into()), None).all(|(key, it)| {
+            !it.is_public
+                || key.project == self.claimant.tenant
+                || self.context.view.hosts_without(key, it).next().is_none()
+        })
     }
 
     fn check_quota(&self, subnet: &PublicSubnet, limits: ClaimLimits) -> Result<(), ClaimError> {
@@ -196,8 +207,11 @@ impl<'a> Addresses<'a> {
     ) -> Result<Ipv4Addr, ClaimError> {
         let pools = &subnet.pools;
         let resting = self.pool.resting_of(self.claimant).map(|(_, address)| address);
-        let mut resting = resting
-            .filter(|&address| pools.iter().any(|it| it.contains(address)) && will_do(address));
+        let mut resting = resting.filter(|&address| {
+            pools.iter().any(|it| it.contains(address))
+                && will_do(address)
+                && self.may_take_back(address)
+        });
         let own = resting.next();
         if let Err(over) = self.check_quota(subnet, limits) {
             return own.ok_or(over);

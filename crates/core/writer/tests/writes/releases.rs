@@ -370,6 +370,25 @@ fn a_vlan_that_a_restore_gives_back_carries_nothing_while_a_host_may_bridge_it_f
 }
 
 #[test]
+fn a_project_gets_no_resting_address_back_that_another_has_had_since_the_backup() {
+    let rig = &mut start();
+    let public = &rig.public.clone();
+    let (address, backup) = (released(rig, "red", public), rig.store.clone());
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    let path = format!(
+        "ports/{}",
+        run(rig, port("green", public, Some(&address))).1["id"].as_str().unwrap()
+    );
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-0"}}));
+    restore(rig, &backup);
+    assert_eq!(run(rig, port("red", public, Some(&address))).0, 409);
+    let any = || post("admin", "port", json!({"project_id": "red", "network_id": public}));
+    assert!((0..256).all(|_| run(rig, any()).1["fixed_ips"][0]["ip_address"] != address));
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, port("red", public, Some(&address))).0, 201);
+}
+
+#[test]
 fn a_wiped_store_gives_no_forgotten_guests_address_away() {
     let rig = &mut start();
     let (network, backup) = (&unshared(rig), rig.store.clone());
