@@ -8,3 +8,5 @@
 - **Cost:** none.
 
 After a lost store the wait stays, and it passes on to a later epoch. By V3's two histories, the absent host may have had any port.
+
+An outside test then failed this case again (BA6). The second of two forced members found the store closed, and so took it for one that had lost writes. It now keeps the word of the first.

@@ -389,6 +389,22 @@ fn a_project_gets_no_resting_address_back_that_another_has_had_since_the_backup(
 }
 
 #[test]
+fn a_restored_port_is_not_bound_while_a_host_delivers_its_address_to_another_project() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.2"));
+    let ((_, made), backup) = (run(rig, port("red", network, Some(&address))), rig.store.clone());
+    delete(rig, "port", &made);
+    assert_eq!(vm(rig, "green", network).1, address);
+    restore(rig, &backup);
+    let path = format!("ports/{}", made["id"].as_str().unwrap());
+    let bind =
+        || write("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}), None);
+    assert_eq!(run(rig, bind()).0, 409);
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, bind()).0, 200);
+}
+
+#[test]
 fn a_wiped_store_gives_no_forgotten_guests_address_away() {
     let rig = &mut start();
     let (network, backup) = (&unshared(rig), rig.store.clone());

@@ -71,7 +71,15 @@ impl Tender {
         // A server that had seen a later epoch has closed it for an operator, who must name one.
         let is_behind = tip.highest_epoch() > tip.revision.epoch();
         if (is_alone || has_agents) && !tip.is_blank() && !is_behind {
-            let is_store_whole = !is_alone && tip.closure.is_none();
+            // Another forced member may have closed it just now.
+            let is_store_whole = !is_alone
+                && match tip.closure {
+                    None => true,
+                    Some(Closure::Forced) => {
+                        self.next_fleet().await?.is_some_and(|it| it.is_store_whole)
+                    }
+                    Some(Closure::WentBack(_)) => false,
+                };
             let listed =
                 fleet.map(|it| Fleet { is_store_whole, ..it.clone() }.put(&keys)).transpose()?;
             let why = if listed.is_some() {

@@ -89,6 +89,7 @@ pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef)
     if is_known {
         return Ok(());
     }
+    super::reserved::check_first_binding(edit, port)?;
     crate::resources::provider::require_on_host(edit, port.object.network, name, host.id)?;
     for subport in super::subports::of(edit, port).iter().filter_map(|&it| edit.get::<Port>(it)) {
         crate::resources::provider::require_on_host(edit, subport.object.network, name, host.id)?;

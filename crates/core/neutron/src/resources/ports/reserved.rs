@@ -101,3 +101,19 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     }
     Ok(())
 }
+
+/// A restore can bring back a port whose address another project has had since. It gets no new VM meanwhile.
+pub(super) fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
+    let meshgate_model::Port { network, mac, fixed_ips, binding, .. } = &port.object;
+    let project = port.object.project().guest().unwrap_or(edit.id());
+    let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
+    let mut held = addresses.chain([Reusable::Mac(*network, *mac)]);
+    if binding.is_none()
+        && held.any(|it| matches!(edit.claims.withheld(it, project), Some(Withheld::ByHost(_))))
+    {
+        let message = "Another project has had this port's address, and a host has yet to \
+                       confirm its release. Try again once that host has, or is retired.";
+        return Err(Error::conflict("IpAddressInUse", message));
+    }
+    Ok(())
+}
