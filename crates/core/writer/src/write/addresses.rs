@@ -163,9 +163,10 @@ impl<'a> Addresses<'a> {
         let (view, claim) = (self.context.view, self.pool.get(address));
         match claim.and_then(|it| it.release()) {
             None if claim.is_some_and(|it| it.is_held()) => return Err(ClaimError::Taken),
-            Some((by, _)) if by.tenant == self.claimant.tenant => {
-                return self.may_take_back(address).then_some(()).ok_or(ClaimError::Unconfirmed);
+            Some((by, _)) if by.tenant == self.claimant.tenant && !self.may_take_back(address) => {
+                return Err(ClaimError::Unconfirmed);
             }
+            Some((by, _)) if by.tenant == self.claimant.tenant => return Ok(()),
             Some((by, at)) if !view.has_rested(by.writer(), at) => {
                 return Err(ClaimError::Resting(view.rest_left(by.writer(), at)));
             }
