@@ -11,3 +11,6 @@
 **Test.** `a_balancer_is_not_taken_for_an_older_one_with_its_addresses_on_another_network`.
 
 **Cost.** None.
+
+**Open.** One port that is a member of both is still taken for the older one's. No fix was attempted: a flow's record has no room for its member's id.
+`a_member_of_two_balancers_with_the_same_addresses_keeps_the_connections_of_both` is expected to fail.

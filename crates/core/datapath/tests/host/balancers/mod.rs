@@ -405,17 +405,15 @@ fn a_client_on_the_outside_is_told_that_its_packet_is_too_big_for_the_member() {
     assert_eq!(site.world.drops(DropReason::TooBig), 2);
 }
 
-#[test]
-fn a_balancer_is_not_taken_for_an_older_one_with_its_addresses_on_another_network() {
-    let mut site = Site::new(false, 1);
-    let open = site.connect_all(1);
+/// An older balancer on another network, with the same addresses. Its member is on that port.
+fn add_twin(site: &mut Site, members_port: Id) {
     let [port, balancer, pool, member] = [60, 61, 62, 63].map(Id);
     site.world.edit(|cloud| {
         let (vip, address) = (ip("10.0.0.100").into(), ip("10.0.0.101").into());
         let twin = Balancer { port, address: vip, up: true, ..Default::default() };
         cloud.put(0, balancer, Object::Balancer(twin));
         cloud.put(0, pool, Object::Pool(Pool { balancer, up: true, ..Default::default() }));
-        let (port, protocol_port) = (Some(Id(64)), 8080);
+        let (port, protocol_port) = (Some(members_port), 8080);
         let twin = Member { pool, address, protocol_port, port, ..Default::default() };
         cloud.put(0, member, Object::Member(twin));
         for id in site.listeners {
@@ -423,6 +421,22 @@ fn a_balancer_is_not_taken_for_an_older_one_with_its_addresses_on_another_networ
             cloud.add(0, Object::Listener(Listener { balancer, pool: Some(pool), ..own }));
         }
     });
+}
+
+#[test]
+fn a_member_of_two_balancers_with_the_same_addresses_keeps_the_connections_of_both() {
+    let mut site = Site::new(true, 1);
+    let (open, port) = (site.connect_all(1), site.members[0].1.id);
+    add_twin(&mut site, port);
+    let all_work = open.iter().all(|it| site.world.works(it));
+    meshgate_testkit::expect_failure("a-member-of-twin-balancers", || assert!(all_work));
+}
+
+#[test]
+fn a_balancer_is_not_taken_for_an_older_one_with_its_addresses_on_another_network() {
+    let mut site = Site::new(false, 1);
+    let open = site.connect_all(1);
+    add_twin(&mut site, Id(64));
     assert!(open.iter().all(|it| site.world.works(it)));
 }
 
