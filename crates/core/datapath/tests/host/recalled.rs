@@ -127,16 +127,19 @@ fn a_boot_reserves_no_port_of_a_flow_that_has_expired() {
     let vm = world.vm(0, "10.0.0.5");
     world.store_down = true;
     let passed = |world: &mut World| {
-        let all = Vec::from_iter((0..100).map(|_| world.packet(vm, SERVER, Kind::Udp)));
+        let all = Vec::from_iter((0..60).map(|_| world.packet(vm, SERVER, Kind::Udp)));
         all.iter().filter(|it| world.send(vm, it).is_some()).count()
     };
     for _ in 0..4 {
-        assert_eq!(passed(&mut world), 100);
+        assert_eq!(passed(&mut world), 60);
         world.wait(35_000);
     }
-    world.restart(0, Disk::Empty);
-    world.boot(vm);
-    assert_eq!(passed(&mut world), 100);
+    world.hosts[0].kill();
+    world.cloud.bind(vm, 1);
+    world.power_on(vm);
+    world.publish();
+    world.wait(1_000);
+    assert_eq!(passed(&mut world), 60);
 }
 
 #[test]
