@@ -12,3 +12,5 @@ Refusing without `--force` was rejected: a dead host must be retired to free its
 **Test.** `a_retirement_waits_for_a_paused_hosts_counts_or_the_bill_names_that_host`, `a_host_that_never_answers_again_is_named_for_the_time_of_its_silence`, and the case G3.
 
 **Cost.** Retiring a dead host takes 10 s more.
+
+**The rest.** A host that was retired with `--force`, by the API alone, or at another server, was named nowhere. Each ledger now records [a gap](K19-bills-hid-their-gaps.md) from its last reading, unless that host has had no device since.

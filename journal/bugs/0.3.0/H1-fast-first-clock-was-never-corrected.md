@@ -10,4 +10,4 @@
 
 **Test.** `a_ledger_that_began_with_a_fast_clock_goes_by_the_right_one`, and the case H1.
 
-**Left.** A clock that goes back may be wrong or may have become right, and nothing on that server tells which. So traffic that is read under a slow clock stays filed under it: `a_wrong_time_of_day_loses_no_byte` expects that failure.
+A clock that goes back may also be [slow](P2-wrong-clock-erased-the-ledger.md#a-slow-clock).

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use meshgate_client::{Client, Request};
-use meshgate_wire::ledger::{Usage, UsageRow};
+use meshgate_wire::ledger::{Gap, GapKind, Usage, UsageRow};
 use uuid::Uuid;
 
 use super::output::{Output, count, table};
@@ -22,6 +22,8 @@ Examples:
 
 /// The server may have to wait for silent hosts.
 const PATIENCE: Duration = Duration::from_secs(300);
+
+const MAX_SHOWN_GAPS: usize = 10;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -82,7 +84,7 @@ pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>)
     join_all(servers.map(ask)).await.into_iter().flatten().flat_map(|it| it.silent_hosts).collect()
 }
 
-fn render(Usage { from, to, counted_since, silent_hosts, rows }: &Usage) -> String {
+fn render(Usage { from, to, counted_since, silent_hosts, gaps, rows }: &Usage) -> String {
     let cells = |UsageRow { project, port, address, inside, outside }: &UsageRow| {
         let what = port.map(|it| it.to_string()).or(address.clone()).unwrap_or("all".into());
         let bytes =
@@ -101,6 +103,16 @@ fn render(Usage { from, to, counted_since, silent_hosts, rows }: &Usage) -> Stri
         text += &format!(
             "\nThe latest counts of {hosts} are missing, as of {first}. They are added when it answers."
         );
+    }
+    for Gap { host, from, to, kind } in gaps.iter().take(MAX_SHOWN_GAPS) {
+        let fate = match kind {
+            GapKind::Lost => "may be lost",
+            GapKind::Late => "are all in the period in which that ends",
+        };
+        text += &format!("\nINCOMPLETE: the counts of {host} from {from} to {to} {fate}.");
+    }
+    if gaps.len() > MAX_SHOWN_GAPS {
+        text += &format!("\n--json has all {} gaps.", gaps.len());
     }
     text
 }

@@ -72,6 +72,8 @@ fn render(Whois { at, certain, holders }: &Whois) -> String {
         (_, true) if holders.is_empty() => format!("Nobody had it at {at}."),
         (_, false) if holders.is_empty() => unknown,
         (table, true) => table,
-        (table, false) => format!("{table}\n{unknown} These had it before or after that gap."),
+        (table, false) => format!(
+            "{table}\nUNCERTAIN: these had it before or after {at}. The logs have a gap there, or agents were behind."
+        ),
     }
 }

@@ -165,6 +165,62 @@ fn a_retirement_waits_for_a_paused_hosts_counts_or_the_bill_names_that_host() {
 }
 
 #[test]
+fn a_bill_names_the_hosts_whose_counts_a_crash_or_a_forced_retirement_has_lost() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guests = [0, 1].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}")));
+    let lost = |cloud: &Cloud| {
+        let mut usage = Value::Null;
+        eventually("every host answers", || {
+            usage = ask(cloud, "usage");
+            usage["silent_hosts"] == json!([])
+        });
+        Vec::from_iter(usage["gaps"].as_array().into_iter().flatten().map(|it| it["host"].clone()))
+    };
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", cloud.pid("host-0"))).unwrap();
+    let table = maps.split_whitespace().find(|it| it.ends_with("meters.table")).unwrap();
+    assert!(lost(&cloud).is_empty());
+    guests[0].ping(SERVER, "");
+    for loses_table in [true, false] {
+        cloud.kill("host-0");
+        if loses_table {
+            std::fs::remove_file(table).unwrap();
+        }
+        cloud.restart("host-0");
+        assert_eq!(lost(&cloud), ["host-0"]);
+    }
+    guests[1].ping(SERVER, "");
+    cloud.operate("retire host-1 --force");
+    eventually("it is named too", || lost(&cloud) == ["host-0", "host-1"]);
+    let rows = ask(&cloud, &format!("usage --port {}", id(&guests[0].port)))["rows"].take();
+    meshgate_testkit::expect_failure("bills-lack-some-traffic", || {
+        assert!(rows[0]["outside"]["sent_bytes"].as_u64() >= Some(84));
+    });
+}
+
+#[test]
+fn whois_has_grants_that_reach_a_server_together_with_their_ends() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let address = tenant.floating_ip(&cloud, &guest);
+    let floating = cloud.call(Request::get("/v2.0/floatingips"))["floatingips"][0].take();
+    let server = cloud.manifest["api"][1].as_str().unwrap();
+    let holders = || {
+        let whois = ask(&cloud, &format!("whois {address} --within 600 --api {server}"));
+        whois["holders"].as_array().unwrap().len()
+    };
+    eventually("it has the first", || holders() == 1);
+    pause(cloud.pid("api-1"));
+    for port in [&Value::Null, &guest.port["id"]].repeat(5) {
+        let body = json!({"floatingip": {"port_id": port}});
+        cloud.call(Request::put(format!("/v2.0/floatingips/{}", id(&floating)), &body));
+    }
+    resume(cloud.pid("api-1"));
+    eventually("it has each", || holders() == 6);
+}
+
+#[test]
 fn ports_on_a_shared_network_that_a_server_never_saw_are_billed_to_their_projects() {
     let Some(mut cloud) = Cloud::start() else { return };
     let [owner, mut guest] = ["a", "b"].map(|it| Tenant::new(&cloud, it));

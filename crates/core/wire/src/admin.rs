@@ -92,6 +92,9 @@ pub enum Answer {
     Routes(Routes),
     Meters {
         meters: Vec<crate::ledger::Meter>,
+        /// Release 0.3.0 gives none.
+        #[serde(default)]
+        continuity: Option<crate::ledger::Continuity>,
     },
     Trace(Trace),
     Flows(Flows),

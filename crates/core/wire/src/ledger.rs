@@ -51,6 +51,40 @@ pub struct Meter {
     pub totals: [u64; 4],
 }
 
+/// What shows a reader whether a host has lost counts since the last reading.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuity {
+    /// The id of the table in which it counts. A reboot makes a new one.
+    pub table: u64,
+    /// Those before it, back to the last one that was not saved whole. `None` until its disk has been read.
+    pub saved: Option<Vec<u64>>,
+    /// How long ago the latest count was of any meter that was given up for lack of room.
+    pub evicted_idle_s: Option<u64>,
+}
+
+/// A time for which one host's counts are not right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// Its name.
+    pub host: String,
+    /// The reading before, in RFC 3339.
+    pub from: String,
+    /// The one after.
+    pub to: String,
+    /// What has become of them.
+    pub kind: GapKind,
+}
+
+/// What has become of the counts of a [`Gap`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapKind {
+    /// Some may be missing for good.
+    Lost,
+    /// All are in the period in which it ends.
+    Late,
+}
+
 /// `GET /usage`. Times are in RFC 3339.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
@@ -62,6 +96,9 @@ pub struct Usage {
     pub counted_since: String,
     /// The hosts whose counts of this period are not all in. They are added if the host answers again.
     pub silent_hosts: Vec<String>,
+    /// Those that concern this period, oldest first.
+    #[serde(default)]
+    pub gaps: Vec<Gap>,
     /// In order of project, port and address.
     pub rows: Vec<UsageRow>,
 }
@@ -92,7 +129,7 @@ pub struct Assignment {
     pub ports: Option<(u16, u16)>,
     /// The IP protocol of a port forwarding.
     pub protocol: Option<u8>,
-    /// `source_nat`, `floating_ip`, `port_forwarding`, `fixed_ip`, `address_pair` or `subnet`.
+    /// `source_nat`, `floating_ip`, `port_forwarding`, `fixed_ip`, `address_pair`, `virtual_ip` or `subnet`.
     pub kind: String,
     /// Whose.
     pub project: String,
@@ -124,7 +161,7 @@ pub struct Whois {
     /// The time that was asked about.
     pub at: String,
     /// Whether this server was following the store for all of that window. If not, `holders` are those before and after
-    /// its gap, and others may have come and gone.
+    /// its gap, and others may have come and gone. It is also false if a former holder may not have heard of its end.
     pub certain: bool,
     /// Oldest first.
     pub holders: Vec<Holder>,

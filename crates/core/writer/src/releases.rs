@@ -177,6 +177,11 @@ pub(crate) fn lost(old: &Port, new: Option<&Port>) -> Vec<Held> {
 }
 
 impl View {
+    /// The last revision that a host is known to have applied.
+    pub fn applied_by(&self, host: HostId) -> meshgate_model::Revision {
+        self.applied.by(host).revision
+    }
+
     /// The enrolled hosts that may lack a release, with their names.
     pub(crate) fn hosts_without(
         &self,

@@ -16,7 +16,7 @@ use std::{
 use meshgate_model::{Id, ObjectRef, TenantId};
 use meshgate_wire::{
     admin::Traffic,
-    ledger::{Meter, Scope},
+    ledger::{Continuity, Meter, Scope},
     offload::Tail,
 };
 use smallvec::SmallVec;
@@ -61,6 +61,8 @@ const LAYOUT: usize = 0;
 const TABLE_ID: usize = 1;
 const LAST_PLACE: usize = 2;
 const LAST_BORN: usize = 3;
+/// One more than the last second in which an evicted meter counted.
+const EVICTED: usize = 4;
 const THIS_LAYOUT: u64 = 1;
 
 /// The scope of a load balancer's listener, which has a line as a port does.
@@ -93,8 +95,8 @@ pub fn outside(address: IpAddr) -> Scope {
     }
 }
 
-/// The meters in a copy of a table, with their ages when the last of them counted.
-pub fn meters_in_copy(bytes: &[u8]) -> Vec<Meter> {
+/// The id of a copied table, and its meters with their ages when the last of them counted.
+pub fn meters_in_copy(bytes: &[u8]) -> (u64, Vec<Meter>) {
     let words = FlowMemory::heap_words(METER_BYTES);
     words
         .iter()
@@ -102,7 +104,10 @@ pub fn meters_in_copy(bytes: &[u8]) -> Vec<Meter> {
         .for_each(|(word, &it)| word.store(u64::from_ne_bytes(it), Relaxed));
     let meters = Meters::open(PersistentMemory::Heap(words), 0);
     let last = meters.in_use().map(|(_, line)| line[SCOPE].load(Relaxed) & SECONDS).max();
-    meters.read(None, Duration::from_secs(last.unwrap_or_default()))
+    (
+        meters.words[TABLE_ID].load(Relaxed),
+        meters.read(None, Duration::from_secs(last.unwrap_or_default())),
+    )
 }
 
 impl Meters {
@@ -113,9 +118,13 @@ impl Meters {
     pub fn open(words: PersistentMemory, seed: u64) -> Self {
         let fits = words[LAST_PLACE].load(Relaxed) < (words.len() / PLACE_WORDS) as u64;
         if words[LAYOUT].load(Relaxed) != THIS_LAYOUT || !fits {
-            for (word, value) in
-                [(LAST_PLACE, 0), (LAST_BORN, 0), (TABLE_ID, seed), (LAYOUT, THIS_LAYOUT)]
-            {
+            for (word, value) in [
+                (LAST_PLACE, 0),
+                (LAST_BORN, 0),
+                (EVICTED, 0),
+                (TABLE_ID, seed),
+                (LAYOUT, THIS_LAYOUT),
+            ] {
                 words[word].store(value, Release);
             }
         }
@@ -218,6 +227,15 @@ impl Meters {
         ports.filter(|(_, line)| idle_seconds(line, now) <= limit).map(describe).collect()
     }
 
+    pub fn continuity(&self, now: Duration) -> Continuity {
+        let evicted = self.words[EVICTED].load(Relaxed).checked_sub(1);
+        Continuity {
+            table: self.words[TABLE_ID].load(Relaxed),
+            saved: None,
+            evicted_idle_s: evicted.map(|it| (now.as_secs() & SECONDS).saturating_sub(it)),
+        }
+    }
+
     #[inline]
     fn line(&self, place: u16) -> &Line {
         &self.words.as_chunks().0[usize::from(place)]
@@ -280,7 +298,12 @@ impl Meters {
                 let all = Vec::from_iter(self.places.iter().map(|(key, &at)| (key.0.tenant, at)));
                 let most = all.chunk_by(|a, b| a.0 == b.0).max_by_key(|it| it.len());
                 let places = most.unwrap_or_default().iter().map(|&(_, place)| place);
-                places.max_by_key(|&place| idle_seconds(self.line(place), now)).unwrap_or(1)
+                let place = places.max_by_key(|&it| idle_seconds(self.line(it), now)).unwrap_or(1);
+                if key_of(self.line(place)).1 != LISTENER {
+                    let counted = self.line(place)[SCOPE].load(Relaxed) & SECONDS;
+                    self.words[EVICTED].fetch_max(counted + 1, Release);
+                }
+                place
             }
         };
         self.places.remove(&key_of(self.line(place)));
@@ -334,7 +357,7 @@ mod tests {
         send(&mut meters, port(1, 1), Scope::Inside, 5);
         let bytes = Vec::from_iter(words.iter().flat_map(|it| it.load(Relaxed).to_ne_bytes()));
         for (length, payer) in [(METER_BYTES, Some(9)), (512 << 10, None)] {
-            let meter = meters_in_copy(&bytes[..length])[0];
+            let meter = meters_in_copy(&bytes[..length]).1[0];
             assert_eq!((meter.payer, meter.totals), (payer, [100, 1, 0, 0]));
         }
     }
@@ -398,6 +421,7 @@ mod tests {
             (port(1, 1).uuid(), 63, 501, 438)
         );
         assert!(all.iter().all(|it| it.totals == [100, 1, 0, 0]));
+        assert_eq!(meters.continuity(Duration::from_secs(9)).evicted_idle_s, Some(8));
 
         send(&mut meters, port(3, 1), Scope::Inside, KEPT_SECONDS + 2);
         assert_eq!(

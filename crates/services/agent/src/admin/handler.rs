@@ -93,7 +93,8 @@ impl Handler {
             }
             Query::Meters { idle_s } => {
                 let meters = workers.inspect(move |role, _| role.meters(idle_s, now()));
-                Answer::Meters { meters: meters.ok_or(NO_VMS)? }
+                let (meters, continuity) = meters.ok_or(NO_VMS)?;
+                Answer::Meters { meters, continuity: Some(continuity) }
             }
             Query::Trace(query) => {
                 Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))

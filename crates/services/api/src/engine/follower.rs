@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::{Engine, Published};
+use crate::ledger::Feeder;
 
 const TICK: Duration = Duration::from_millis(50);
 const UPKEEP_TIME: Duration = Duration::from_secs(1);
@@ -34,6 +35,8 @@ pub enum Event {
     Progress(usize, Progress),
     LinkLost(usize),
     Report(oneshot::Sender<FleetReport>),
+    /// The log of addresses is ready.
+    Feed(Feeder),
 }
 
 /// What the cache knows beyond its view.
@@ -56,6 +59,7 @@ struct Follower {
     fresh_at: Option<Instant>,
     health: Health,
     upkeep: JoinSet<()>,
+    address_log: Option<Feeder>,
 }
 
 /// Runs on a thread of its own. The allocator gives each thread its own pages, so the copy of the store is
@@ -102,6 +106,7 @@ async fn follow(
         fresh_at: None,
         health,
         upkeep: JoinSet::new(),
+        address_log: None,
     };
     follower.cache.expect_relays(relays);
     loop {
@@ -133,10 +138,14 @@ impl Follower {
                 self.cache.reset(&snapshot, now)?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
+                self.address_log.iter_mut().for_each(Feeder::skip);
                 self.engine.is_loaded.send_replace(true);
             }
             Feed::Commits(commits) => {
-                commits.iter().try_for_each(|commit| self.cache.apply(commit, now))?;
+                for commit in commits.iter() {
+                    self.cache.apply(commit, now)?;
+                    self.log_addresses(None);
+                }
             }
             Feed::Fresh { asked_at, .. } => {
                 self.cache.on_fresh(now);
@@ -154,6 +163,21 @@ impl Follower {
             Event::Progress(relay, progress) => self.cache.on_progress(relay, &progress, now),
             Event::LinkLost(relay) => self.cache.on_link_lost(relay),
             Event::Report(asker) => drop(asker.send(self.report())),
+            Event::Feed(log) => self.address_log = Some(log),
+        }
+    }
+
+    fn log_addresses(&mut self, stale: Option<Duration>) {
+        let (Some(log), view) = (&mut self.address_log, self.cache.view()) else { return };
+        // Gateways do not follow a store that has lost its history.
+        if self.is_open
+            && view.is_open()
+            && !view.is_blank()
+            && self.engine.why_unreadable().is_none()
+        {
+            log.show(view, stale);
+        } else {
+            log.skip();
         }
     }
 
@@ -216,6 +240,7 @@ impl Follower {
         let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());
         self.engine.metrics.writes_queued.set(backlog as i64);
         let FleetReport { store_stale, relays, .. } = self.report();
+        self.log_addresses(store_stale);
         let stale = store_stale.unwrap_or(self.engine.now());
         let counts_moves = self.engine.now() >= self.next_move_count;
         if counts_moves {

@@ -23,6 +23,7 @@ use uuid::Uuid;
 use super::{
     assignments,
     clock::{self, Reading, Time},
+    lingering::{self, Ending},
 };
 
 /// `coverage` has the times in which this server was following the store, and `covered` the revision at their end.
@@ -33,6 +34,10 @@ pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS coverage (since INTEGER PRIMARY KEY, until INTEGER);
     CREATE TABLE IF NOT EXISTS deleted_ports (port TEXT PRIMARY KEY, project TEXT, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_deletion ON deleted_ports (until);
+    CREATE TABLE IF NOT EXISTS lingering (prefix TEXT, json TEXT, since INTEGER, ended INTEGER,
+        revision INTEGER, host INTEGER, until INTEGER);
+    CREATE INDEX IF NOT EXISTS lingering_by_prefix ON lingering (prefix);
+    CREATE INDEX IF NOT EXISTS lingering_by_end ON lingering (until);
     CREATE TABLE IF NOT EXISTS covered AS SELECT NULL AS revision, NULL AS until;
     CREATE TABLE IF NOT EXISTS clock AS
         SELECT ifnull(max(until), CAST(unixepoch('subsec') * 1000 AS INTEGER)) AS sure_ms FROM coverage;";
@@ -45,6 +50,8 @@ pub struct Sample {
     pub clocks: Reading,
     /// How long ago the store last confirmed that this server had every change, if that was asked.
     pub stale: Option<Duration>,
+    /// Some transactions since the last sample are left out.
+    pub follows_gap: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +84,11 @@ pub fn log(
         logged = None;
         db.execute("UPDATE opening SET covered_until = NULL", [])?;
     }
-    for Sample { view, clocks, stale } in samples {
-        let Time { sure, has_gone_back } = clock::advance(db, clocks)?;
+    for Sample { view, clocks, stale, follows_gap } in samples {
+        if follows_gap {
+            db.execute("UPDATE opening SET covered_until = NULL", [])?;
+        }
+        let Time { sure, has_gone_back, .. } = clock::advance(db, clocks)?;
         let at = clocks.time_of_day.as_millisecond();
         if !has_gone_back {
             take_back_future(db, sure.as_millisecond(), at)?;
@@ -87,11 +97,12 @@ pub fn log(
             end_those_gone(db, &view, at)?;
         }
         log_changes(db, (&logged.take().unwrap_or_default(), &view), at)?;
-        let revision = logged.insert(view).revision().0;
+        let view = logged.insert(view);
         if let Some(stale) = stale.filter(|_| !has_gone_back) {
-            cover(db, revision, at - stale.as_millis() as i64, at)?;
+            cover(db, view.revision().0, at - stale.as_millis() as i64, at)?;
+            lingering::confirm(db, view, at)?;
             let expired = sure.as_millisecond() - i64::from(days) * 86_400_000;
-            for table in ["assignments", "coverage", "deleted_ports"] {
+            for table in ["assignments", "coverage", "deleted_ports", "lingering"] {
                 db.execute(&format!("DELETE FROM {table} WHERE until < ?"), [expired])?;
             }
             db.execute("UPDATE coverage SET since = ?1 WHERE since < ?1", [expired])?;
@@ -143,7 +154,7 @@ fn end_those_gone(db: &Connection, view: &View, at: i64) -> Result<()> {
         let resource = ObjectRef::from_uuid(holder.parse()?).unwrap_or_default();
         let held = view.tenant(resource.tenant).map(|it| assignments::of(it, resource.id));
         if held.is_none_or(|it| it.is_empty()) {
-            set(db, resource, Vec::new(), at)?;
+            set(db, resource, Vec::new(), Ending { at, revision: view.revision(), host: None })?;
         }
     }
     Ok(())
@@ -153,10 +164,15 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
     for tenant in view.differences(earlier) {
         let none = Tenant::new(tenant);
         let [old, new] = [earlier, view].map(|it| it.tenant(tenant).unwrap_or(&none));
-        for id in new.differences(old) {
+        let mut ids = BTreeSet::from_iter(new.differences(old));
+        let both = ids.iter().flat_map(|&id| [old, new].map(|it| assignments::dependants(it, id)));
+        ids.extend(Vec::from_iter(both.flatten()));
+        for id in ids {
             let held = assignments::of(new, id);
             if held != assignments::of(old, id) {
-                set(db, new.object_ref(id), held, at)?;
+                let host =
+                    old.get::<Port>(id).and_then(|it| it.object.binding).map(|it| it.host.id);
+                set(db, new.object_ref(id), held, Ending { at, revision: view.revision(), host })?;
             }
             if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
                 let mut insert =
@@ -172,8 +188,13 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
 }
 
 /// Ends what the resource no longer has, and begins what is new.
-fn set(db: &Connection, resource: ObjectRef, mut held: Vec<Assignment>, at: i64) -> Result<()> {
-    let holder = resource.uuid().to_string();
+fn set(
+    db: &Connection,
+    resource: ObjectRef,
+    mut held: Vec<Assignment>,
+    ending: Ending,
+) -> Result<()> {
+    let (holder, at) = (resource.uuid().to_string(), ending.at);
     let mut open = db
         .prepare_cached("SELECT json, rowid FROM assignments WHERE until IS NULL AND holder = ?")?;
     let mut open: HashMap<String, i64> =
@@ -190,6 +211,7 @@ fn set(db: &Connection, resource: ObjectRef, mut held: Vec<Assignment>, at: i64)
     for row in open.into_values() {
         db.prepare_cached("UPDATE assignments SET until = ? WHERE rowid = ?")?
             .execute((at, row))?;
+        lingering::begin(db, row, ending)?;
     }
     Ok(())
 }
@@ -223,21 +245,31 @@ pub fn whois(db: &Connection, question: Question) -> Result<Whois> {
         "SELECT json, since, until FROM assignments
          WHERE prefix = ? AND since <= ? AND (until IS NULL OR until >= ?) ORDER BY since",
     )?;
-    let mut holders = Vec::new();
+    let (mut holders, mut former) = (Vec::new(), Vec::new());
     for prefix in std::iter::successors(Some(IpNet::from(address)), IpNet::supernet) {
         for row in find.query_map((prefix.to_string(), latest, earliest), |row| row.try_into())? {
-            let (json, since, until): (String, i64, Option<i64>) = row?;
-            let text = |ms| Timestamp::from_millisecond(ms).map(|it| format!("{it:.3}"));
-            let (assignment, until) = (serde_json::from_str(&json)?, until.map(text).transpose()?);
-            holders.push(Holder { assignment, since: text(since)?, until });
+            holders.push(holder(row?)?);
+        }
+        for row in lingering::at(db, prefix, earliest)? {
+            former.push(holder(row)?);
         }
     }
     // A pair counts on its physical network, and gives no right to what the gateways carry.
     let is_carried = holders.iter().any(|it| assignments::passes_gateways(&it.assignment));
-    holders.retain(|Holder { assignment: it, .. }| {
+    let fits = |Holder { assignment: it, .. }: &Holder| {
         it.ports.zip(port).is_none_or(|((first, last), port)| (first..=last).contains(&port))
             && !(is_carried && it.kind == "address_pair")
-    });
+    };
+    holders.retain(fits);
+    former.retain(|it| fits(it) && holders.iter().all(|own| own.assignment.id != it.assignment.id));
+    let certain = certain && former.is_empty();
+    holders.extend(former);
     holders.sort_by(|a, b| a.since.cmp(&b.since));
     Ok(Whois { at: format!("{at:.3}"), certain, holders })
+}
+
+fn holder((json, since, until): (String, i64, Option<i64>)) -> Result<Holder> {
+    let text = |ms| Timestamp::from_millisecond(ms).map(|it| format!("{it:.3}"));
+    let (assignment, until) = (serde_json::from_str(&json)?, until.map(text).transpose()?);
+    Ok(Holder { assignment, since: text(since)?, until })
 }

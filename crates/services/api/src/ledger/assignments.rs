@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use meshgate_model::{Floating, Id};
 use meshgate_neutron::{
     Tenant,
-    state::{Network, Port, Subnet},
+    state::{Key, Network, Port, Subnet, Trunk},
 };
 use meshgate_wire::ledger::Assignment;
 
@@ -13,7 +13,40 @@ pub fn passes_gateways(it: &Assignment) -> bool {
     it.private.is_some() || it.ports.is_some() || it.kind == "subnet"
 }
 
+/// The other ports whose assignments name this one or its server: its virtual IPs, and its subports.
+pub fn dependants(tenant: &Tenant, id: Id) -> Vec<Id> {
+    let Some(port) = tenant.get::<Port>(id) else { return Vec::new() };
+    let reserving = |it| tenant.find::<Port>(Key::Address(port.object.network, it)).map(|it| it.0);
+    let subports = tenant.naming::<Trunk>(id).flat_map(|(_, it)| it.subports.iter().copied());
+    port.paired().into_iter().flat_map(reserving).chain(subports).collect()
+}
+
+/// An unbound port's addresses are also those of each port that may hold them. The store need not know which does.
 pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
+    let mut all = own(tenant, id);
+    let Some(port) = tenant.get::<Port>(id).filter(|it| it.object.binding.is_none()) else {
+        return all;
+    };
+    for it in all.clone().into_iter().filter(|it| it.kind != "address_pair") {
+        let address = it.private.unwrap_or(it.prefix.addr());
+        let users = tenant.find::<Port>(Key::Paired(port.object.network, address));
+        let users = users.filter(|&(user, _)| user != id && tenant.project_of(user) == it.project);
+        all.extend(users.map(|(user, port)| Assignment {
+            kind: "virtual_ip".into(),
+            id: tenant.uuid(user),
+            name: port.common.name.clone(),
+            device_id: device_of(tenant, port),
+            ..it.clone()
+        }));
+    }
+    all
+}
+
+fn device_of(tenant: &Tenant, port: &Port) -> String {
+    port.object.as_subport().and_then(|it| tenant.get(it.parent)).unwrap_or(port).device_id.clone()
+}
+
+fn own(tenant: &Tenant, id: Id) -> Vec<Assignment> {
     let whole = |kind: &str, prefix, name: &String| Assignment {
         prefix,
         ports: None,
@@ -32,7 +65,7 @@ pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
         );
     };
     let on = |kind, address: IpAddr| Assignment {
-        device_id: port.device_id.clone(),
+        device_id: device_of(tenant, port),
         ..whole(kind, address.into(), &port.common.name)
     };
     let via = |kind, it: &Floating| Assignment { private: Some(it.private), ..on(kind, it.public) };

@@ -18,6 +18,8 @@ pub struct Reading {
 pub struct Time {
     /// It is at least this late. Only this decides what has expired.
     pub sure: Timestamp,
+    /// The time of day, or a later one that was once sure.
+    pub latest: Timestamp,
     /// The time of day is before a time that was sure. Either may be the wrong one, so nothing is dated anew.
     pub has_gone_back: bool,
 }
@@ -33,7 +35,11 @@ pub fn advance(db: &Connection, Reading { time_of_day, uptime }: Reading) -> Res
     )?;
     db.execute("UPDATE opening SET uptime_ms = ?", [uptime])?;
     let sure = Timestamp::from_millisecond(sure)?;
-    Ok(Time { sure: sure.min(time_of_day), has_gone_back: time_of_day < sure })
+    Ok(Time {
+        sure: sure.min(time_of_day),
+        latest: sure.max(time_of_day),
+        has_gone_back: time_of_day < sure,
+    })
 }
 
 /// Whether nothing has been written since the file was opened. It may be another file than before.

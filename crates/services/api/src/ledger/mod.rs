@@ -7,11 +7,14 @@ mod addresses;
 mod assignments;
 mod clock;
 mod database;
+mod feeder;
+mod gaps;
+mod lingering;
 mod periods;
 mod usage;
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -19,6 +22,7 @@ use std::{
 
 pub use addresses::Question;
 use anyhow::Result;
+pub use feeder::Feeder;
 use jiff::Timestamp;
 use meshgate_model::{HostId, HostRole, ObjectRef, TenantId};
 use meshgate_wire::{
@@ -28,9 +32,9 @@ use meshgate_wire::{
 use meshgate_writer::View;
 pub use periods::Range;
 use tokio::{
-    sync::{Mutex, mpsc, oneshot},
+    sync::{Mutex, mpsc},
     task::JoinSet,
-    time::{interval, sleep},
+    time::sleep,
 };
 pub use usage::{Grouping, Selection};
 use uuid::Uuid;
@@ -41,16 +45,14 @@ use crate::{
     relays::Links,
 };
 
-/// How often the address log notes that it is current.
-const HEARTBEAT: Duration = Duration::from_secs(1);
+/// How often to look for hosts that have come or gone.
+const FLEET_GAP: Duration = Duration::from_secs(1);
+const RETRY_TIME: Duration = Duration::from_secs(10);
 
 /// How long a question about the present waits for the log to get that far.
 const CATCH_UP: Duration = Duration::from_millis(2_500);
 
-/// A new ledger counts an older meter only from its first reading, so it tries for one at once.
-const FIRST_TRIES: usize = 10;
-
-/// While this many views wait for the disk, later changes are merged.
+/// While this many views wait for the disk, later changes leave a gap.
 const MAX_QUEUED_VIEWS: usize = 1_024;
 const WRITE_GAP: Duration = Duration::from_millis(50);
 
@@ -75,14 +77,27 @@ pub struct Ledger {
     usage: Database,
     addresses: Database,
     started: Instant,
+    interval_s: u16,
     /// Held during a collection.
-    last: Mutex<Option<Collection>>,
+    collected: Mutex<Collected>,
 }
 
-/// One that has been saved.
-struct Collection {
-    began: Instant,
+/// What this process has read and saved.
+#[derive(Default)]
+struct Collected {
+    /// When it last began to read all hosts.
+    began: Option<Instant>,
+    /// Those that have answered since.
     heard: BTreeSet<HostId>,
+    /// Those that have had no device since their last answer.
+    idle: BTreeSet<HostId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Whom {
+    All,
+    /// The connected hosts that have not been heard. Only from its first reading on can a ledger tell what a host has lost.
+    Newcomers,
 }
 
 impl Ledger {
@@ -101,12 +116,12 @@ impl Ledger {
             usage,
             addresses,
             started: Instant::now(),
-            last: Mutex::default(),
+            interval_s: args.usage_interval_s,
+            collected: Mutex::default(),
         });
-        let (sender, views) = mpsc::channel(MAX_QUEUED_VIEWS);
-        tasks.spawn(watch_store(ledger.clone(), sender));
-        tasks.spawn(ledger.clone().log_addresses(views, args.address_log_days));
-        tasks.spawn(ledger.clone().keep_collecting(args.usage_interval_s));
+        tasks.spawn(ledger.clone().log_addresses(args.address_log_days));
+        tasks.spawn(ledger.clone().keep_collecting());
+        tasks.spawn(ledger.clone().watch_fleet());
         Ok(ledger)
     }
 
@@ -123,7 +138,7 @@ impl Ledger {
     /// If the range has not ended, the hosts are asked first.
     pub async fn usage(&self, range: Range, selection: Selection) -> Result<Usage> {
         if range.to > Timestamp::now() {
-            self.collect().await?;
+            self.collect(Whom::All).await?;
         }
         let (from, to) = (range.from.to_string(), format!("{:.0}", range.to.min(Timestamp::now())));
         self.usage
@@ -134,67 +149,91 @@ impl Ledger {
                     to,
                     counted_since,
                     silent_hosts: usage::silent_hosts(db, &range)?,
+                    gaps: gaps::of(db, &range)?,
                     rows: usage::report(db, &range, &selection)?,
                 })
             })
             .await
     }
 
-    async fn keep_collecting(self: Arc<Self>, interval_s: u16) -> Result<()> {
+    async fn keep_collecting(self: Arc<Self>) -> Result<()> {
         // This makes the file, and so begins the count.
-        let since = self.usage.run(usage::counted_since).await;
-        if since
-            .as_ref()
-            .is_ok_and(|&it| it + self.started.elapsed() + HEARTBEAT >= Timestamp::now())
-        {
-            self.engine.view_when(|_| true).await;
-            for _ in 0..FIRST_TRIES {
-                sleep(HEARTBEAT).await;
-                self.note(self.collect().await);
-                if self.last.lock().await.as_ref().is_some_and(|it| !it.heard.is_empty()) {
-                    break;
-                }
-            }
-        }
-        self.note(since.map(drop));
-        let period = 1_000 * i64::from(interval_s);
+        self.note(self.usage.run(usage::counted_since).await.map(drop));
+        let period = 1_000 * i64::from(self.interval_s);
         loop {
             // Just before the hour, so that traffic counts for the hour that it belongs to.
             let wait = period - (Timestamp::now().as_millisecond() + 2_000).rem_euclid(period);
             sleep(Duration::from_millis(wait as u64)).await;
-            self.note(self.collect().await);
+            self.note(self.collect(Whom::All).await);
         }
     }
 
-    async fn collect(&self) -> Result<()> {
-        let (asked, mut last) = (Instant::now(), self.last.lock().await);
-        if last.as_ref().is_some_and(|it| it.began >= asked) {
+    async fn watch_fleet(self: Arc<Self>) -> Result<()> {
+        let mut noted = None;
+        loop {
+            let view = self.engine.view_when(|_| true).await;
+            let fleet = Some(view.version(TenantId::FLEET));
+            if fleet != noted && self.note(self.note_retirements(view).await) {
+                noted = fleet;
+            }
+            let is_kept = self.note(self.collect(Whom::Newcomers).await) && fleet == noted;
+            sleep(if is_kept { FLEET_GAP } else { RETRY_TIME }).await;
+        }
+    }
+
+    async fn note_retirements(&self, view: Arc<View>) -> Result<()> {
+        let collected = self.collected.lock().await;
+        let (view, idle) = (self.engine.latest().unwrap_or(view), collected.idle.clone());
+        let enrolled = BTreeSet::from_iter(view.hosts().map(|it| it.0));
+        // One that a store has merely forgotten comes back with its counts.
+        let fate =
+            move |host, name: &str| match enrolled.contains(&host) || view.retirements(name) == 0 {
+                true => gaps::Fate::Enrolled,
+                false if idle.contains(&host) => gaps::Fate::RetiredIdle,
+                false => gaps::Fate::RetiredUnread,
+            };
+        self.usage.run(|db| gaps::note_retirements(db, fate, Timestamp::now())).await
+    }
+
+    async fn collect(&self, whom: Whom) -> Result<()> {
+        let (asked, mut last) = (Instant::now(), self.collected.lock().await);
+        if last.began >= Some(asked) {
             return Ok(());
         }
         let Some(view) = self.engine.latest() else {
             anyhow::bail!("this server has yet to read the store")
         };
+        let has_device = |id| view.devices(id).map(|it| it.iter().next().is_some());
+        last.idle.retain(|&id| has_device(id) != Some(true));
+        let is_asked = |id| whom == Whom::All || view.is_present(id) && !last.heard.contains(&id);
+        let hosts = view.hosts().filter(|(id, host)| host.role == HostRole::Host && is_asked(*id));
+        let names = BTreeMap::from_iter(hosts.map(|(id, host)| (id, host.name.clone())));
+        if names.is_empty() && whom == Whom::Newcomers {
+            return Ok(());
+        }
         let (began, at) = (Instant::now(), self.clocks());
-        let hosts = || view.hosts().filter(|(_, host)| host.role == HostRole::Host);
-        let (known, others): (Vec<_>, _) = hosts()
-            .map(|(id, _)| id)
-            .partition(|id| last.as_ref().is_some_and(|it| it.heard.contains(id)));
+        let (known, others): (Vec<_>, _) = names.keys().partition(|id| last.heard.contains(id));
         // Hosts answer up to a survey's length later, and count whole seconds.
-        let idle_s = last.as_ref().map(|it| it.began.elapsed().as_secs() + 600);
+        let since_last = began - last.began.unwrap_or(self.started);
+        let idle_s = Some(since_last.as_secs() + 600);
         let mut answers = self.links.survey(known, &Query::Meters { idle_s }).await;
         answers.extend(self.links.survey(others, &Query::Meters { idle_s: None }).await);
-        let (mut heard, mut meters, took) = (BTreeSet::new(), Vec::new(), began.elapsed());
+        let (mut readings, mut meters, took) = (Vec::new(), Vec::new(), began.elapsed());
         for (host, answer) in answers {
-            if let Some(Answer::Meters { meters: more }) = answer {
-                heard.insert(host);
+            if let Some(Answer::Meters { meters: more, continuity }) = answer {
+                readings.push(gaps::Heard { host, name: names[&host].clone(), continuity });
                 meters.extend(more);
             }
         }
+        let heard = BTreeSet::from_iter(readings.iter().map(|it| it.host));
+        let idle =
+            Vec::from_iter(heard.iter().copied().filter(|&id| has_device(id) == Some(false)));
         let silences = Vec::from_iter(
-            hosts().map(|(id, host)| (id, (!heard.contains(&id)).then(|| host.name.clone()))),
+            names.into_iter().map(|(id, name)| (id, (!heard.contains(&id)).then_some(name))),
         );
-        self.engine.metrics.usage_silent_hosts.set((silences.len() - heard.len()) as i64);
-        let before = at.time_of_day - (began - last.as_ref().map_or(self.started, |it| it.began));
+        if whom == Whom::All {
+            self.engine.metrics.usage_silent_hosts.set((silences.len() - heard.len()) as i64);
+        }
 
         let view = self.engine.latest().unwrap_or(view);
         let mut payers = HashMap::new();
@@ -204,14 +243,21 @@ impl Ledger {
                 payers.extend(meter.payer.map(|it| (meter.port, TenantId(it))));
             }
         });
+        let (now, interval_s) = (at.time_of_day, self.interval_s);
         let save = move |db: &_| {
-            usage::add(db, meters, at, took)?;
-            usage::note_silences(db, &silences, (before, at.time_of_day))?;
+            let time = usage::add(db, meters, at, took)?;
+            gaps::note_readings(db, &readings, (now, now + took, time), interval_s)?;
+            usage::note_silences(db, &silences, (now - since_last, now))?;
             usage::ports_of_nobody(db)
         };
         let ports = self.usage.run(save).await?;
         self.find_projects(ports, view, payers).await?;
-        *last = Some(Collection { began, heard });
+        if whom == Whom::All {
+            last.began = Some(began);
+            last.heard.clear();
+        }
+        last.heard.extend(heard);
+        last.idle.extend(idle);
         Ok(())
     }
 
@@ -242,11 +288,9 @@ impl Ledger {
         Reading { time_of_day: Timestamp::now(), uptime: self.started.elapsed() }
     }
 
-    async fn log_addresses(
-        self: Arc<Self>,
-        mut views: mpsc::Receiver<addresses::Sample>,
-        days: u16,
-    ) -> Result<()> {
+    async fn log_addresses(self: Arc<Self>, days: u16) -> Result<()> {
+        let (sender, mut views) = mpsc::channel(MAX_QUEUED_VIEWS);
+        self.engine.events.send(Event::Feed(Feeder::new(sender))).await?;
         let mut logged = None;
         loop {
             let mut samples = Vec::new();
@@ -257,7 +301,7 @@ impl Ledger {
             ) {
                 logged = latest;
             }
-            sleep(if logged.is_some() { WRITE_GAP } else { 10 * HEARTBEAT }).await;
+            sleep(if logged.is_some() { WRITE_GAP } else { RETRY_TIME }).await;
         }
     }
 
@@ -273,27 +317,4 @@ impl Ledger {
 pub fn project_of(view: &View, resource: Uuid) -> Option<&str> {
     let ObjectRef { tenant, id } = view.locate(resource)?;
     view.tenant(tenant).filter(|it| it.resource(id).is_some()).map(|it| it.project_of(id))
-}
-
-/// Passes on every view that has a change, and the latest once a second.
-async fn watch_store(ledger: Arc<Ledger>, views: mpsc::Sender<addresses::Sample>) -> Result<()> {
-    let engine = &ledger.engine;
-    let (mut view, mut heartbeats) = (engine.view_when(|_| true).await, interval(HEARTBEAT));
-    loop {
-        let stale = tokio::select! {
-            _ = engine.view_when(|it| it.revision() != view.revision()) => None,
-            _ = heartbeats.tick() => {
-                let (asker, report) = oneshot::channel();
-                _ = engine.events.send(Event::Report(asker)).await;
-                report.await.ok().and_then(|it| it.store_stale)
-            }
-        };
-        view = engine.latest().unwrap_or(view);
-        // Gateways do not follow a store that has lost its history.
-        if view.is_open() && !view.is_blank() && engine.why_unreadable().is_none() {
-            _ = views
-                .send(addresses::Sample { view: view.clone(), clocks: ledger.clocks(), stale })
-                .await;
-        }
-    }
 }

@@ -1,5 +1,6 @@
 //! Adds the rises of the hosts' meters to the present hour, day and month, and reports on those.
 
+mod setback;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,7 @@ use super::{
 /// A *series* is one port's traffic in one scope, on any host. Its address is empty for the inside.
 /// `meters` has the totals that have been added already. A project that is not known yet is empty.
 /// `late_starts` has the times at which meters older than the ledger were first read, and `silences` the
-/// hosts that have not answered since, also if they are retired.
+/// hosts that have not answered since, also if they are retired. [`gaps`](super::gaps) and [`setback`] have their own tables.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS ledger AS SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER) AS began_ms;
     CREATE TABLE IF NOT EXISTS series (id INTEGER PRIMARY KEY, project TEXT, port TEXT, address TEXT, UNIQUE (port, address));
@@ -36,6 +37,12 @@ pub const SCHEMA: &str = "
         PRIMARY KEY (unit, start, series)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS late_starts (ms INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS silences (host INTEGER PRIMARY KEY, name TEXT, since INTEGER, until INTEGER);
+    CREATE TABLE IF NOT EXISTS readings (host INTEGER PRIMARY KEY, name TEXT, at INTEGER, table_id INTEGER);
+    CREATE TABLE IF NOT EXISTS gaps (name TEXT, since INTEGER, until INTEGER, is_lost INTEGER);
+    CREATE TABLE IF NOT EXISTS setback (id INTEGER PRIMARY KEY, by_ms INTEGER, read_ms INTEGER);
+    CREATE TABLE IF NOT EXISTS backdated (hour INTEGER, series INTEGER,
+        sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER,
+        PRIMARY KEY (hour, series)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS clock AS
         SELECT ifnull((SELECT max(changed) * 1000 FROM meters), began_ms) AS sure_ms FROM ledger;";
 
@@ -118,11 +125,21 @@ fn series_and_totals(row: &Row<'_>) -> rusqlite::Result<(i64, [u64; 4])> {
 }
 
 /// Reading the meters began at `began`, and `took` so long. A new series has no project yet.
-pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Duration) -> Result<()> {
-    let (at, Time { sure, has_gone_back }) = (began.time_of_day, clock::advance(db, began)?);
+pub fn add(
+    db: &Connection,
+    mut meters: Vec<Meter>,
+    began: Reading,
+    took: Duration,
+) -> Result<Time> {
+    let (at, time @ Time { sure, latest, has_gone_back }) =
+        (began.time_of_day, clock::advance(db, began)?);
     let (forgotten, read_by) = (Unit::Day.kept_since(sure), at + took);
-    let ledger_age_ms = read_by.as_millisecond() - began_ms(db)?;
-    let known_for_ms = read_by.as_millisecond() - began_ms(db)?.max(forgotten.as_millisecond());
+    // The ledger has not grown younger with the time of day.
+    let aged_until = if has_gone_back { latest + began.uptime + took } else { read_by };
+    let ledger_age_ms = aged_until.as_millisecond() - began_ms(db)?;
+    let known_since = if has_gone_back { Unit::Day.kept_since(latest) } else { forgotten };
+    let known_for_ms =
+        ledger_age_ms.min(aged_until.as_millisecond() - known_since.as_millisecond());
     let mut find = db.prepare(&format!("SELECT series, {TOTALS} FROM meters WHERE id = ?"))?;
     let mut save = db.prepare("INSERT OR REPLACE INTO meters VALUES (?, ?, ?, ?, ?, ?, ?)")?;
     let mut find_series = db.prepare("SELECT id FROM series WHERE port = ? AND address = ?")?;
@@ -152,18 +169,18 @@ pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Durati
                 (series, if age_ms.cast_signed() <= known_for_ms { [0; 4] } else { totals })
             }
         };
-        save.execute((id, series, at.as_second(), a, b, c, d))?;
+        save.execute((id, series, latest.as_second(), a, b, c, d))?;
         rises.push((series, [0, 1, 2, 3].map(|at| totals[at].saturating_sub(before[at]))));
     }
     rises.retain(|(_, rise)| *rise != [0; 4]);
+    if has_gone_back {
+        setback::note(db, &rises, (at, latest))?;
+    } else {
+        rises.extend(setback::end(db, at)?);
+    }
     rises.sort_unstable();
-    let sums = Vec::from_iter(
-        TOTALS.split(", ").map(|it| format!("{it} = min({it} + excluded.{it}, {MAX_TOTAL})")),
-    );
-    let mut raise = db.prepare(&format!(
-        "INSERT INTO usage VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET {}",
-        sums.join(", ")
-    ))?;
+    let mut raise =
+        db.prepare(&format!("INSERT INTO usage VALUES (?, ?, ?, ?, ?, ?, ?) {}", or_add()))?;
     for unit in Unit::ALL {
         let expired = db.execute(
             "DELETE FROM usage WHERE unit = ? AND start < ?",
@@ -189,7 +206,13 @@ pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Durati
         }
     }
     db.execute("DELETE FROM meters WHERE changed < ?", [forgotten.as_second()])?;
-    Ok(())
+    Ok(time)
+}
+
+/// Ends an `INSERT` of totals.
+fn or_add() -> String {
+    let sum = |it| format!("{it} = min({it} + excluded.{it}, {MAX_TOTAL})");
+    format!("ON CONFLICT DO UPDATE SET {}", Vec::from_iter(TOTALS.split(", ").map(sum)).join(", "))
 }
 
 fn address_of(scope: Scope) -> String {

@@ -21,7 +21,7 @@ use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Ve
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery, Traffic},
     digest::Digests,
-    ledger::Meter,
+    ledger::{Continuity, Meter},
     offload::{Burst, Tail},
     proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
@@ -81,13 +81,14 @@ impl HostShell {
             .with_claims(folders.claims()?)
             .with_bounds(folders.bounds()?)
             .with_meters(folders.meters()?);
+        let table = host.continuity(clock::now()).table;
         Ok(Self {
             host,
             tag: HostTag::of(&args.name),
             vms,
             read_losses: Losses::default(),
             stalls: Default::default(),
-            saved_meters: saved_meters::SavedMeters::read(&folders.disk),
+            saved_meters: saved_meters::SavedMeters::read(&folders.disk, table),
         })
     }
 }
@@ -431,10 +432,10 @@ impl Inspect for HostShell {
         Some(self.host.flow_page(port, cursor, limit, now))
     }
 
-    fn meters(&self, idle_s: Option<u64>, now: Duration) -> Option<Vec<Meter>> {
+    fn meters(&self, idle_s: Option<u64>, now: Duration) -> Option<(Vec<Meter>, Continuity)> {
         let mut meters = self.host.meters(idle_s, now);
-        self.saved_meters.add_to(&mut meters, idle_s);
-        Some(meters)
+        let saved = self.saved_meters.add_to(&mut meters, idle_s);
+        Some((meters, Continuity { saved, ..self.host.continuity(now) }))
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {

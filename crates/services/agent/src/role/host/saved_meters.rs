@@ -7,7 +7,7 @@ use std::{
     cmp::Reverse,
     collections::BTreeSet,
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
@@ -23,36 +23,87 @@ const KEPT: Duration = Duration::from_secs(7 * 86_400);
 /// Older ones are deleted. No time of day decides that, since it may be wrong.
 const MAX_COPIES: usize = 16;
 
-type Copies = Vec<(Vec<Meter>, SystemTime)>;
+/// The id of the table in use, and then those of [`Saved::whole`].
+const NOTE: &str = "meters.note";
 
-pub struct SavedMeters(Arc<OnceLock<Copies>>);
+/// Ends the name of a copy whose table has counted on.
+const OUTDATED: &str = ".outdated.table";
+
+struct TableCopy {
+    path: PathBuf,
+    made: SystemTime,
+    table: u64,
+    meters: Vec<Meter>,
+}
+
+struct Saved {
+    /// The newest first.
+    copies: Vec<TableCopy>,
+    /// The tables before this one, back to the last that has no copy of its end.
+    whole: Vec<u64>,
+}
+
+pub struct SavedMeters(Arc<OnceLock<Saved>>);
 
 impl SavedMeters {
-    pub fn read(disk: &ConfigDisk) -> Self {
+    /// `table` is the id of the one in use.
+    pub fn read(disk: &ConfigDisk, table: u64) -> Self {
         let (dir, saved) = (disk.dir.clone(), Arc::<OnceLock<_>>::default());
         let place = saved.clone();
-        _ = config_disk::spawn(move || _ = place.set(latest_copies(&dir)));
+        _ = config_disk::spawn(move || _ = place.set(Saved::read(&dir, table)));
         Self(saved)
     }
 
     /// Adds those that `meters` lacks, from the copies that are not older than `idle_s`.
-    pub fn add_to(&self, meters: &mut Vec<Meter>, idle_s: Option<u64>) {
+    /// Returns [`Continuity::saved`](meshgate_wire::ledger::Continuity::saved).
+    pub fn add_to(&self, meters: &mut Vec<Meter>, idle_s: Option<u64>) -> Option<Vec<u64>> {
+        let Saved { copies, whole } = self.0.get()?;
         let mut ids = BTreeSet::from_iter(meters.iter().map(|it| it.id));
-        for (saved, time) in self.0.get().into_iter().flatten() {
-            let age = time.elapsed().unwrap_or_default();
+        for copy in copies {
+            let age = copy.made.elapsed().unwrap_or_default();
             if age <= idle_s.map_or(KEPT, Duration::from_secs).min(KEPT) {
-                let room = MAX_METERS.saturating_sub(meters.len());
-                let lost = saved.iter().filter(|it| ids.insert(it.id)).take(room);
+                let lost = copy.meters.iter().filter(|it| ids.insert(it.id));
                 meters.extend(
                     lost.map(|it| Meter { age_ms: it.age_ms + age.as_millis() as u64, ..*it }),
                 );
             }
         }
+        let all_fit = meters.len() <= MAX_METERS;
+        meters.truncate(MAX_METERS);
+        Some(if all_fit { whole.clone() } else { Vec::new() })
     }
 }
 
-/// The newest first.
-fn latest_copies(dir: &Path) -> Copies {
+impl Saved {
+    fn read(dir: &Path, table: u64) -> Self {
+        let copies = latest_copies(dir);
+        let last_of = |table| {
+            copies
+                .iter()
+                .find(|it| it.table == table && !it.path.to_string_lossy().ends_with(OUTDATED))
+        };
+        let note = fs::read(dir.join(NOTE)).unwrap_or_default();
+        let noted = note.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it));
+        let whole =
+            Vec::from_iter(noted.filter(|&it| it != table).take_while(|&it| last_of(it).is_some()));
+        let note = Vec::from_iter([table].iter().chain(&whole).flat_map(|it| it.to_le_bytes()));
+        let record = || {
+            if let Some(TableCopy { path, .. }) = last_of(table) {
+                fs::rename(path, dir.join(format!("meters-{table:x}{OUTDATED}")))?;
+            }
+            config_disk::overwrite(&dir.join(NOTE), &note)?;
+            [&dir.join(NOTE), dir].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
+        };
+        if let Err(error) = record() {
+            tracing::warn!(
+                "cannot write {NOTE}, so a bill may not say what a reboot has lost: {error}"
+            );
+        }
+        Self { copies, whole }
+    }
+}
+
+fn latest_copies(dir: &Path) -> Vec<TableCopy> {
     let is_copy = |name: &str| name.starts_with("meters") && name.ends_with(".table");
     let files = fs::read_dir(dir).into_iter().flatten().flatten();
     let copies = files.filter(|it| it.file_name().to_str().is_some_and(is_copy));
@@ -61,13 +112,32 @@ fn latest_copies(dir: &Path) -> Copies {
     );
     copies.sort_by_key(|it| Reverse(it.1));
     copies.drain(copies.len().min(MAX_COPIES)..).for_each(|(path, _)| _ = fs::remove_file(path));
-    let read = |(path, time)| Some((meters_in_copy(&fs::read(path).ok()?), time));
+    let read = |(path, made)| {
+        let (table, meters) = meters_in_copy(&fs::read(&path).ok()?);
+        Some(TableCopy { path, made, table, meters })
+    };
     copies.into_iter().filter_map(read).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_is_whole_only_if_it_was_copied_after_its_last_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |table| Saved::read(folder.path(), table).whole;
+        let stop = |table: u64| {
+            let path = folder.path().join(format!("meters-{table}.table"));
+            fs::write(path, [1, table].map(u64::to_ne_bytes).concat()).unwrap();
+        };
+        for (table, whole) in [(1, &[][..]), (1, &[]), (2, &[1]), (3, &[2, 1])] {
+            assert_eq!(start(table), whole);
+            stop(table);
+        }
+        assert_eq!(start(3), [2, 1]);
+        assert!(start(4).is_empty());
+    }
 
     #[test]
     fn the_units_copies_of_several_boots_are_all_reported() {
@@ -86,7 +156,8 @@ mod tests {
             assert!(shell.status().unwrap().success());
         }
         let mut meters = Vec::new();
-        SavedMeters(Arc::new(latest_copies(&dir).into())).add_to(&mut meters, None);
+        SavedMeters(Arc::new(Saved::read(&dir, 0).into())).add_to(&mut meters, None);
+        fs::remove_file(dir.join(NOTE)).unwrap();
         assert_eq!([meters.len(), fs::read_dir(dir).unwrap().count()], [MAX_COPIES; 2]);
     }
 }

@@ -20,6 +20,7 @@ fn run(db: &Connection, beats: impl IntoIterator<Item = (i64, i64)>) {
         view: Arc::default(),
         clocks: Reading { time_of_day: second(at), uptime: Duration::from_secs(uptime) },
         stale: Some(Duration::from_secs((at - confirmed) as u64)),
+        follows_gap: false,
     };
     log(db, None, (0..).zip(beats).map(sample).collect(), 180).unwrap();
 }
@@ -35,7 +36,10 @@ fn hold(db: &Connection, (kind, prefix): (&str, &str), [since, until]: [i64; 2])
     let held = serde_json::json!([{"prefix": prefix, "kind": kind, "private": private,
         "project": "", "id": Uuid::nil(), "name": "", "device_id": ""}]);
     for (held, at) in [(serde_json::from_value(held).unwrap(), since), (Vec::new(), until)] {
-        set(db, ObjectRef::default(), held, second(at).as_millisecond()).unwrap();
+        let ending =
+            Ending { at: second(at).as_millisecond(), revision: Default::default(), host: None };
+        set(db, ObjectRef::default(), held, ending).unwrap();
+        lingering::confirm(db, &View::default(), ending.at).unwrap();
     }
 }
 
@@ -92,4 +96,20 @@ fn a_wide_pair_holds_no_address_that_the_gateways_carry() {
     hold(&db, ("address_pair", "0.0.0.0/0"), [0, 20]);
     hold(&db, ("floating_ip", "192.0.2.1/32"), [5, 10]);
     assert_eq!([7, 15].map(|at| ask(&db, at, 0).1), [1, 1]);
+}
+
+#[test]
+fn a_transaction_that_the_log_had_no_room_for_leaves_a_gap() {
+    let db = Connection::open_in_memory().unwrap();
+    prepare(&db, SCHEMA).unwrap();
+    let (sender, mut samples) = tokio::sync::mpsc::channel(1);
+    let mut feeder = crate::ledger::Feeder::new(sender);
+    let spans = [1, 2, 1].map(|shown| {
+        std::thread::sleep(Duration::from_millis(2));
+        (0..shown).for_each(|_| feeder.show(&View::default(), Some(Duration::ZERO)));
+        db.execute("UPDATE covered SET revision = -1", []).unwrap();
+        log(&db, Some(Arc::default()), vec![samples.try_recv().unwrap()], 180).unwrap();
+        db.query_row("SELECT count(*) FROM coverage", [], |row| row.get::<_, u8>(0)).unwrap()
+    });
+    assert_eq!(spans, [1, 1, 2]);
 }

@@ -94,8 +94,24 @@ fn a_wrong_time_of_day_loses_no_byte() {
         assert_eq!(sent(&db, 0, 3, 5), 100);
         sent(&db, 3, 5, 5)
     });
-    assert_eq!(ahead, 23);
-    meshgate_testkit::expect_failure("bills-lack-some-traffic", || assert_eq!(behind, 23));
+    assert_eq!([ahead, behind], [23; 2]);
+}
+
+#[test]
+fn a_meter_that_begins_and_rests_under_a_slow_clock_counts_once() {
+    for wrong in [0, -20_000] {
+        let db = ledger_of(&[(1, 7, 0, 100), (2, 7, 0, 100)]);
+        read(&db, clocks(wrong, 3), (8, 3, 50));
+        (4..6).for_each(|at| read(&db, clocks(at, at), (8, 3, 50)));
+        assert_eq!([sent(&db, 0, 3, 6), sent(&db, 3, 6, 6)], [100, 50]);
+    }
+}
+
+#[test]
+fn a_clock_that_was_set_right_moves_nothing_when_it_passes_its_old_time() {
+    let db = ledger_of(&[(1, 7, 0, 0), (4, 7, 0, 0)]);
+    (0..5).for_each(|at| read(&db, clocks(at, 5 + at), (7, 0, 50)));
+    assert_eq!([sent(&db, 0, 1, 5), sent(&db, 1, 5, 5)], [50, 0]);
 }
 
 #[test]

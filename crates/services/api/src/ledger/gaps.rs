@@ -1,0 +1,165 @@
+//! The times for which a host's counts are lost, or are filed under a later period. Times are Unix seconds.
+//!
+//! `readings` has each host's last one. It is saved with the counts, so an old copy of the file shows its own gap.
+
+use anyhow::Result;
+use jiff::Timestamp;
+use meshgate_model::HostId;
+use meshgate_wire::ledger::{Continuity, Gap, GapKind};
+use rusqlite::{Connection, OptionalExtension};
+
+use super::{
+    clock::Time,
+    periods::{Range, Unit},
+};
+
+/// A host forgets a meter that has been idle for this long.
+const KEPT_BY_HOSTS_S: i64 = 7 * 86_400;
+
+const ADD: &str = "INSERT INTO gaps VALUES (?1, min(?2, ?3), ?3, ?4)";
+
+/// A host that has answered.
+pub struct Heard {
+    pub host: HostId,
+    pub name: String,
+    pub continuity: Option<Continuity>,
+}
+
+/// The hosts were read between `began` and `ended`, and should be every `interval_s`.
+pub fn note_readings(
+    db: &Connection,
+    hosts: &[Heard],
+    (began, ended, time): (Timestamp, Timestamp, Time),
+    interval_s: u16,
+) -> Result<()> {
+    let (hour, now) = (Unit::Hour.around(began)?.0.as_second(), ended.as_second());
+    let latest = time.latest.as_second();
+    // These were dated by a fast clock.
+    db.execute("DELETE FROM gaps WHERE until > ? AND NOT is_lost", [now.max(latest)])?;
+    db.execute(
+        "UPDATE gaps SET since = min(since, ?1), until = ?1 WHERE until > ?1",
+        [now.max(latest)],
+    )?;
+    db.execute(
+        "DELETE FROM gaps WHERE until < ?",
+        [Unit::Month.kept_since(time.sure).as_second()],
+    )?;
+    let mut find = db.prepare("SELECT at, table_id FROM readings WHERE host = ?")?;
+    let mut save = db.prepare("INSERT OR REPLACE INTO readings VALUES (?, ?, ?, ?)")?;
+    for Heard { host, name, continuity } in hosts {
+        let last: Option<(i64, Option<i64>)> =
+            find.query_row([host.0.cast_signed()], |row| row.try_into()).optional()?;
+        if let Some((read, table)) = last {
+            let has_lost_table = match continuity.as_ref().zip(table.map(i64::cast_unsigned)) {
+                Some((Continuity { table, saved, .. }, known)) if *table != known => {
+                    let Some(saved) = saved else { continue };
+                    !saved.contains(&known)
+                }
+                _ => false,
+            };
+            let evicted_idle_s = continuity.as_ref().and_then(|it| it.evicted_idle_s);
+            if has_lost_table
+                || evicted_idle_s.is_some_and(|it| now.saturating_sub_unsigned(it) >= read)
+            {
+                db.execute(ADD, (name, read, now, true))?;
+            } else if read < hour && began.as_second() - read > 2 * i64::from(interval_s) {
+                db.execute(ADD, (name, read, began.as_second(), false))?;
+            }
+        }
+        let table = continuity.as_ref().map(|it| it.table.cast_signed());
+        save.execute((host.0.cast_signed(), name, latest, table))?;
+    }
+    Ok(())
+}
+
+/// What has become of a host since its last reading.
+pub enum Fate {
+    Enrolled,
+    /// It has had no port since.
+    RetiredIdle,
+    RetiredUnread,
+}
+
+pub fn note_retirements(
+    db: &Connection,
+    fate: impl Fn(HostId, &str) -> Fate,
+    now: Timestamp,
+) -> Result<()> {
+    let mut all = db.prepare("SELECT host, name, at FROM readings")?;
+    let all: Vec<(i64, String, i64)> =
+        all.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    for (host, name, read) in all {
+        match fate(HostId(host.cast_unsigned()), &name) {
+            Fate::Enrolled => continue,
+            Fate::RetiredIdle => {}
+            Fate::RetiredUnread => _ = db.execute(ADD, (name, read, now.as_second(), true))?,
+        }
+        db.execute("DELETE FROM readings WHERE host = ?", [host])?;
+    }
+    Ok(())
+}
+
+/// Late counts do no harm to a range that holds all of their time.
+pub fn of(db: &Connection, range: &Range) -> Result<Vec<Gap>> {
+    let mut find = db.prepare(
+        "SELECT name, since, until, is_lost OR until - since > ?3 AS lost FROM gaps
+         WHERE since < ?2 AND until >= ?1 AND (lost OR since < ?1 OR until >= ?2) ORDER BY since, name",
+    )?;
+    let bounds = [range.from.as_second(), range.to.as_second(), KEPT_BY_HOSTS_S];
+    let describe = |row: rusqlite::Result<(String, i64, i64, bool)>| {
+        let (host, since, until, is_lost) = row?;
+        let text = |second| Timestamp::from_second(second).map(|it| it.to_string());
+        let kind = if is_lost { GapKind::Lost } else { GapKind::Late };
+        Ok(Gap { host, from: text(since)?, to: text(until + 1)?, kind })
+    };
+    find.query_map(bounds, |row| row.try_into())?.map(describe).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use GapKind::*;
+
+    use super::*;
+    use crate::ledger::{database::prepare, usage::SCHEMA};
+
+    fn minute(minute: i64) -> Timestamp {
+        Timestamp::from_second(3_600 * 555_555 + 60 * minute).unwrap()
+    }
+
+    /// The gaps of the first hour, the second, both, and the third, if table 1 is read at minute 55.
+    fn after(
+        at: i64,
+        table: u64,
+        saved: Option<Vec<u64>>,
+        evicted_idle_s: Option<u64>,
+    ) -> [Option<GapKind>; 4] {
+        let db = Connection::open_in_memory().unwrap();
+        prepare(&db, SCHEMA).unwrap();
+        let first = Continuity { table: 1, saved: None, evicted_idle_s: None };
+        for (at, it) in
+            [(minute(55), first), (minute(at), Continuity { table, saved, evicted_idle_s })]
+        {
+            let heard = Heard { host: HostId(1), name: "h".into(), continuity: Some(it) };
+            let time = Time { sure: at, latest: at, has_gone_back: false };
+            note_readings(&db, &[heard], (at, at, time), 300).unwrap();
+        }
+        [(0, 60), (60, 120), (0, 120), (120, 180)].map(|(from, to)| {
+            let range = Range::new(Some(minute(from)), Some(minute(to)), minute(200)).unwrap();
+            of(&db, &range).unwrap().first().map(|it| it.kind)
+        })
+    }
+
+    #[test]
+    fn a_table_or_a_meter_that_has_gone_unread_leaves_a_gap() {
+        let lost = [Some(Lost), Some(Lost), Some(Lost), None];
+        assert_eq!(after(60, 2, Some(vec![]), None), lost);
+        assert_eq!(after(60, 1, None, Some(200)), lost);
+        assert_eq!(after(60, 2, Some(vec![1]), Some(400)), [None; 4]);
+        assert_eq!(after(60, 2, None, None), [None; 4]);
+    }
+
+    #[test]
+    fn an_old_ledger_names_the_time_whose_counts_it_has_filed_under_a_later_one() {
+        assert_eq!(after(100, 1, None, None), [Some(Late), Some(Late), None, None]);
+    }
+}

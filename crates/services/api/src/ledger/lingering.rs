@@ -1,0 +1,60 @@
+//! Assignments that the store has ended, and that agents may still act on. Times are Unix milliseconds.
+
+use anyhow::Result;
+use ipnet::IpNet;
+use meshgate_model::{HostId, Revision};
+use meshgate_writer::View;
+use rusqlite::Connection;
+
+use super::assignments::passes_gateways;
+
+/// Any change may take this long to reach the agents, which a question's usual window allows for.
+const USUAL_DELAY_MS: i64 = 3_000;
+
+#[derive(Clone, Copy)]
+pub struct Ending {
+    pub at: i64,
+    pub revision: Revision,
+    /// That of its port, if it has one.
+    pub host: Option<HostId>,
+}
+
+/// For this row of `assignments`.
+pub fn begin(db: &Connection, row: i64, Ending { at, revision, host }: Ending) -> Result<()> {
+    let copy = "INSERT INTO lingering SELECT prefix, json, since, ?, ?, ?, NULL FROM assignments WHERE rowid = ?";
+    db.prepare_cached(copy)?.execute((at, revision.0, host.map(|it| it.0.cast_signed()), row))?;
+    Ok(())
+}
+
+/// Ends those that their host knows of, or else every gateway that would have to carry them.
+pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
+    let mut open = db.prepare_cached(
+        "SELECT rowid, json, ended, revision, host FROM lingering WHERE until IS NULL",
+    )?;
+    let open: Vec<(i64, String, i64, u64, Option<i64>)> =
+        open.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    for (row, json, ended, revision, host) in open {
+        let applied =
+            host.map_or(view.live_revision(), |it| view.applied_by(HostId(it.cast_unsigned())));
+        let is_known = applied.0 >= revision
+            || view.cleared_revision().0 >= revision
+                && passes_gateways(&serde_json::from_str(&json)?);
+        if is_known && now - ended <= USUAL_DELAY_MS {
+            db.prepare_cached("DELETE FROM lingering WHERE rowid = ?")?.execute([row])?;
+        } else if is_known {
+            db.prepare_cached("UPDATE lingering SET until = ? WHERE rowid = ?")?
+                .execute([now, row])?;
+        }
+    }
+    Ok(())
+}
+
+/// Those that had ended before `time`, and may have been in use: each one's JSON, start and end.
+pub fn at(db: &Connection, prefix: IpNet, time: i64) -> Result<Vec<(String, i64, Option<i64>)>> {
+    let mut find = db.prepare_cached(
+        "SELECT json, since, ended FROM lingering
+         WHERE prefix = ?1 AND ended < ?2 AND ifnull(until >= ?2, ended + ?3 < (SELECT max(until) FROM coverage))",
+    )?;
+    let rows = find.query_map((prefix.to_string(), time, USUAL_DELAY_MS), |row| row.try_into())?;
+    Ok(rows.collect::<Result<_, _>>()?)
+}
