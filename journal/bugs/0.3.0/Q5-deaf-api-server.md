@@ -16,7 +16,7 @@ A 503, or a failing `/healthz`, was rejected: the server cannot tell its own cut
 
 An outside test under faults showed both bugs at a server that missed only one of three relays, and a false 409 for a binding on a provider network. The first fix had asked only whether *any* relay was heard.
 Now no move is called off by a PUT while a relay is missing; deleting the binding still does that. An absent host is then unknown, unless it was seen to leave. A host that dies with its relay reads `N/A` until that is back.
-The tests are `a_server_that_hears_only_another_relay_calls_off_no_move` and `a_server_that_hears_only_another_relay_calls_no_running_vm_down`.
+The tests are the cases B3a and B3b, `a_server_that_hears_only_another_relay_calls_off_no_move` and `a_server_that_hears_only_another_relay_calls_no_running_vm_down`.
 
 **Open.** A host that was seen to leave may have gone to the missing relay. Saying `N/A` there too was weighed and not built: beside one dead control machine, no dead host's port would ever read `DOWN`.
 Only the other API servers know, and they do not talk to each other. `a_host_that_leaves_for_a_relay_which_the_server_misses_is_not_called_down` is expected to fail.

@@ -29,6 +29,8 @@ const CACHE_TIME: Duration = Duration::from_secs(2);
 const MAX_CACHED_TOKENS: usize = 100_000;
 /// Anybody can make up a token, and each costs a call. One address gets this many at a time.
 const CALLS_PER_SOURCE: usize = 32;
+/// So a token whose checks all hang takes no more of those.
+const CALLS_PER_TOKEN: u32 = 2;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// A request waits this long for another's check of its token, which may have met a stuck worker.
 const TURN_TIME: Duration = Duration::from_secs(20);
@@ -170,12 +172,12 @@ impl Keystone {
         service_token: Option<&str>,
         source: IpAddr,
     ) -> anyhow::Result<Option<Arc<Token>>> {
-        let key = fingerprint(token);
-        if let Some(found) = self.cached(&key) {
+        let (key, arrival) = (fingerprint(token), Instant::now());
+        if let Some(found) = self.cached(&key, arrival) {
             return Ok(Some(found));
         }
-        let _turn = self.turn(&key).await;
-        if let Some(found) = self.cached(&key) {
+        let _turn = self.turn(&key, arrival).await;
+        if let Some(found) = self.cached(&key, arrival) {
             return Ok(Some(found));
         }
         let _place = self.calls.enter(source).await;
@@ -187,17 +189,18 @@ impl Keystone {
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
         }
-        cache.insert(key, (found.clone(), Instant::now() + CACHE_TIME));
+        // Keystone may have judged it at once, however late its answer came.
+        cache.insert(key, (found.clone(), began + CACHE_TIME));
         Ok(Some(found))
     }
 
     /// Those who give up waiting for one call share the next.
-    async fn turn(&self, key: &[u8]) -> Place {
+    async fn turn(&self, key: &[u8], arrival: Instant) -> Place {
         let last_answer = self.cache.lock().get(key).map(|it| it.1);
-        for round in (0..).take_while(|_| self.cached(key).is_none()) {
+        for round in (1..=CALLS_PER_TOKEN).take_while(|_| self.cached(key, arrival).is_none()) {
             tokio::select! {
                 turn = self.tokens.enter((key.to_vec(), last_answer, round)) => return turn,
-                _ = timeout(TURN_TIME, self.overtaken()) => {}
+                _ = timeout(TURN_TIME, self.overtaken()), if round < CALLS_PER_TOKEN => {}
             }
         }
         None
@@ -209,9 +212,9 @@ impl Keystone {
         _ = self.answered.subscribe().wait_for(|&began| began > arrival).await;
     }
 
-    fn cached(&self, key: &[u8]) -> Option<Arc<Token>> {
+    fn cached(&self, key: &[u8], arrival: Instant) -> Option<Arc<Token>> {
         let cache = self.cache.lock();
-        cache.get(key).filter(|(_, until)| Instant::now() < *until).map(|(it, _)| it.clone())
+        cache.get(key).filter(|(_, until)| arrival < *until).map(|(it, _)| it.clone())
     }
 
     /// A token may ask about itself, and a service's about any. Keystone's policy makes one

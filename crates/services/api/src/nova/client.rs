@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meshgate_writer::NovaEvent;
-use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::Mutex;
 
 use crate::{
     Args,
@@ -48,12 +48,13 @@ impl Nova {
 
     /// Makes the next request log in anew, which also picks up a role that was just granted.
     pub fn forget_token(&self) {
-        *self.token.lock() = None;
+        // Whoever holds the lock for long is logging in already.
+        _ = self.token.try_lock().map(|mut token| token.take());
     }
 
     /// Sends the events, and returns the HTTP status that Nova gave each.
     pub async fn send(&self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
-        let had_token = self.token.lock().is_some();
+        let had_token = self.token.lock().await.is_some();
         let mut response = self.post(events).await?;
         // Tokens expire, which is no refusal.
         if had_token && response.status() == StatusCode::UNAUTHORIZED {
@@ -79,12 +80,13 @@ impl Nova {
     }
 
     async fn post(&self, events: &[NovaEvent]) -> anyhow::Result<reqwest::Response> {
-        let known = self.token.lock().clone();
-        let token = match known {
+        let mut known = self.token.lock().await;
+        let token = match known.clone() {
             Some(token) => token,
             None => self.account.log_in(&self.client).await?,
         };
-        *self.token.lock() = Some(token.clone());
+        *known = Some(token.clone());
+        drop(known);
         let describe = |event: &NovaEvent| {
             let (name, tag) = (event.name.as_str(), event.tag);
             json!({"name": name, "server_uuid": event.server, "tag": tag, "status": "completed"})

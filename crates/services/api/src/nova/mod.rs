@@ -78,7 +78,7 @@ fn report(
         let (count, first, advice) = (unsent.len(), name(first), advice(status));
         tracing::warn!("Nova refused {count} events, such as {first} with {status}: {advice}");
     }
-    if unsent.len() == events.len() {
+    if unsent.len() == events.len() && statuses.iter().any(|&it| it < 500) {
         nova.forget_token();
     }
 }
