@@ -6,3 +6,4 @@
 - **Fix:** `remote_group_id` and a log's `resource_id` do too, and a request that copies from a tenant which is no lender fails, whichever attribute it has used.
 - **Test:** `a_groups_share_is_not_ended_under_a_new_rule_that_names_it`, `a_groups_deletion_is_answered_only_once_other_projects_rules_about_it_are_gone`.
 - **Cost:** None.
+- **Left:** `Edit::cloud` is still public, so a new write can read another tenant without a guard. Making it private was not attempted.

@@ -3,6 +3,6 @@
 - **Found by:** review.
 - **How it shows:** a guest has 1,500 ports with 50 long tags each. The owner's DELETE of the SLAAC subnet gets 413, and so does an admin's. By reading, so do its creation and a change of `pvlan`.
 - **Cause:** `leave_automatic` and `join_automatic` rewrite each port's whole record in one change, which may have 16 MiB.
-- **Why it is open:** several writes would break "a request is all or nothing". The clean fixes change what is stored: derive automatic addresses from the subnet, or keep tags in a record of their own.
+- **Why it is open:** several writes would break "a request is all or nothing". The clean fixes change what is stored: derive automatic addresses from the subnet, or keep tags in a record of their own. Neither was attempted.
 - **Way round:** an admin removes the guest's tags or ports first.
 - **Test:** the case `A21` in `tests/cases/api`.

@@ -8,3 +8,5 @@
 - **Cost:** the old network still reaches the guest until the agent has seen the change, and while the agent is down. Netlink cannot take a device out of Open vSwitch.
 
 A record in the store would need a new step in the switch-over. The mark counts only with the agent's filter, which the way back removes, or a second import would take the guest at once.
+
+**Open.** No attempt was made on what the cost names. A filter on the device's egress that admits only the agent's frames might close it.
