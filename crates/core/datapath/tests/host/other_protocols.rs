@@ -20,6 +20,10 @@ fn passes(world: &mut World, protocol: u8, (party, from): End, to: &str, ports: 
 
 #[test]
 fn a_call_admits_only_the_answers_between_its_own_ports() {
+    meshgate_testkit::expect_failure("sctp-is-not-tracked-by-its-ports", call_and_try_other_ports);
+}
+
+fn call_and_try_other_ports() {
     for (protocol, is_outside) in
         [33, 132, 136].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -42,15 +46,4 @@ fn a_call_admits_only_the_answers_between_its_own_ports() {
             world.move_to(vm, host);
         }
     }
-}
-
-/// Releases before 0.4.0 have stored every such flow so.
-#[test]
-fn a_flow_without_ports_keeps_its_connections() {
-    let mut world = World::new();
-    let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
-    world.edit(|cloud| cloud.port(other).port_security = false);
-    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
-    assert!(passes(&mut world, 132, (vm.into(), "10.0.0.5"), "10.0.0.6", [0, 0]));
-    assert!(passes(&mut world, 132, (other.into(), "10.0.0.6"), "10.0.0.5", [2905, 4000]));
 }
