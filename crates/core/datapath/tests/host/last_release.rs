@@ -338,5 +338,7 @@ fn the_private_flows_of_a_blank_table_outlast_the_table_before() {
     let (whole, later) = leave_old(&mut world, vm, Stay::default());
     answer_pull(&mut world, vm, later);
     answer_pull(&mut world, vm, Chunk { runs: Vec::new(), ..whole });
+    // Until then the peer sends to the old host, which these tests only speak for.
+    world.edit(|cloud| cloud.bind(vm, 1));
     assert!(world.works(&private));
 }
