@@ -85,12 +85,13 @@ impl View {
 
     /// The networks of a tenant that are withheld and should not be, or the reverse.
     pub(crate) fn wrongly_marked(&self, tenant: &Tenant) -> Vec<Id> {
-        let is_wrong = |(_, Network { object, .. }): &(Id, &Network)| {
+        let is_wrong = |&(id, Network { object, .. }): &(Id, &Network)| {
             let is_contested =
                 releases::of(&self.releases, Held::Segment, None).any(|(key, it)| {
                     it.segment == object.segment
-                        && key.network.tenant != tenant.id()
-                        && key.project != tenant.id()
+                        && key.network != tenant.object_ref(id)
+                        // One that a restore has brought back may have other projects' ports.
+                        && (key.project != tenant.id() || object.is_withheld)
                         && self.hosts_without(key, it).next().is_some()
                 });
             object.is_withheld

@@ -370,6 +370,27 @@ fn a_vlan_that_a_restore_gives_back_carries_nothing_while_a_host_may_bridge_it_f
 }
 
 #[test]
+fn a_vlan_that_a_restore_gives_back_is_withheld_from_another_network_of_its_owner_too() {
+    let rig = &mut start();
+    let vlan = |rig: &mut Rig| {
+        let network = json!({"shared": true, "provider:network_type": "vlan",
+            "provider:physical_network": "cable", "provider:segmentation_id": 100});
+        run(rig, post("admin", "network", network)).1
+    };
+    let (network, backup) = (vlan(rig), rig.store.clone());
+    delete(rig, "network", &network);
+    let network = vlan(rig);
+    vm(rig, "green", network["id"].as_str().unwrap());
+    restore(rig, &backup);
+    hear(rig, &OTHER);
+    for write in rig.servers[0].cache.reclaims() {
+        rig.run(0, write);
+    }
+    rig.feed(0);
+    assert_eq!(rig.servers[0].cache.view().withheld_networks().count(), 1);
+}
+
+#[test]
 fn a_project_gets_no_resting_address_back_that_another_has_had_since_the_backup() {
     let rig = &mut start();
     let public = &rig.public.clone();
