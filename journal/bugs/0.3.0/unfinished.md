@@ -1,0 +1,18 @@
+# Unfinished fixes, and untraced seeds
+
+These commits are in the history, but their changes are not in the tree. The full tests have not run on them.
+
+| commit | is meant to mend |
+|---|---|
+| ac9b0061 | Q3b, a balancer behind a middlebox |
+| 43a9ee17, 63c58956 | K56, a gateway that loses large frames |
+| 99cfe7ac | K62, the first UFO datagram. It costs two system calls for each frame |
+| 476d3294 | BC1a, BC1b and BC2 |
+
+| seed | at | what happens |
+|---|---|---|
+| 8000000001111 | 6ba3df88 | The check of the doors finds an IPv6 frame that its port may not send. |
+| 7000009501581 | about fe6eab50 | An ARP request is judged corrupt. |
+| 5000000000033 | cbfe930c | The first packet that was held for a handshake is lost, after both agents restarted in an outage. |
+| 5000000002051 | 6ba3df88 | A ping is lost. |
+| 7000009501657 | about fe6eab50 | A datagram is lost. |
