@@ -151,6 +151,17 @@ fn without_the_store_a_closed_port_may_be_taken_early_but_no_open_one() {
 }
 
 #[test]
+fn a_fin_that_is_repeated_after_20_s_gets_its_last_ack() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.close(&connection);
+    world.wait(20_000);
+    let arrival = world.send(connection.server, &bare(&connection.response, "AF", 510, 111));
+    meshgate_testkit::expect_failure("a-late-fin-gets-no-last-ack", || assert!(arrival.is_some()));
+}
+
+#[test]
 fn a_repeated_fin_gets_its_last_ack_long_after_the_close_and_nothing_else_gets_in() {
     for (to, has_moved) in [(SERVER, false), ("10.0.0.6:80", false), (SERVER, true)] {
         let mut world = World::new();
