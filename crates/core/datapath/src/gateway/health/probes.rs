@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{Generation, HostId, HostRef, Id, TenantId};
 use meshgate_schema::Message;
+use meshgate_wire::packet::ETHERNET_BYTES;
 use meshgate_wire::tunnel::{
     End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys,
 };
@@ -17,6 +18,17 @@ use crate::{
     Counter, DropReason,
     gateway::{Gateway, GatewaySink},
 };
+
+/// A link may lose only large frames. The others show that a host is there at all.
+const LARGE_PROBE_EVERY: u64 = 4;
+
+/// One that is sealed into about as many bytes as a frame that fills `mtu`, and no more.
+fn padded(request: PeerRequest, mtu: u16) -> PeeringMessage {
+    let with = |length| PeeringMessage::Padded(request, vec![0; length]);
+    let frame = usize::from(mtu) + ETHERNET_BYTES;
+    let excess = HEADER_BYTES + with(frame).encode().len() - frame;
+    with(frame.saturating_sub(excess))
+}
 
 impl Gateway {
     fn health_report(&self, now: Duration) -> HealthReport {
@@ -65,12 +77,12 @@ impl Gateway {
             self.send_to_peer(by, gateway, PeeringMessage::Request(request), sink);
         }
         for (host, number) in self.peering.panel.begin_round(&self.config.hosts) {
-            self.send_to_peer(
-                host,
-                me,
-                PeeringMessage::Request(PeerRequest { number, ..request }),
-                sink,
-            );
+            let request = PeerRequest { number, ..request };
+            let message = match number.is_multiple_of(LARGE_PROBE_EVERY) {
+                true => padded(request, self.config.largest_mtu),
+                false => PeeringMessage::Request(request),
+            };
+            self.send_to_peer(host, me, message, sink);
         }
         self.detours.patrol(&self.config.hosts, now);
         let (hosts, sought) = self.detours.begin_round(now);
@@ -151,7 +163,9 @@ impl Gateway {
             return Err(DropReason::Unsupported);
         }
         match self.open_from_peer(peer, payload)? {
-            PeeringMessage::Request(request) if Some(peer) == self.id() => {
+            PeeringMessage::Request(request) | PeeringMessage::Padded(request, _)
+                if Some(peer) == self.id() =>
+            {
                 self.peering.take_echo(by, request);
                 self.detours.take_echo(by.id, now);
             }
@@ -162,6 +176,7 @@ impl Gateway {
                 report.held_back = self.hold_down.held_back();
                 self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
             }
+            PeeringMessage::Padded(..) => return Err(DropReason::Unsupported),
             PeeringMessage::Report(report) => {
                 if self.peering.take_report(peer, report, now) {
                     self.health.compare(&self.health_report(now), peer, &report.health, now);
