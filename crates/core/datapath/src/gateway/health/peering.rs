@@ -85,9 +85,6 @@ pub(in crate::gateway) enum PeeringMessage {
     Request(PeerRequest),
     #[schema(2)]
     Report(PeerReport),
-    /// A request with padding, which a gateway sends only to itself.
-    #[schema(3)]
-    Padded(PeerRequest, Vec<u8>),
 }
 
 /// For how many rounds the gateway has heard nothing. Rounds are counted, and not time, so that one
