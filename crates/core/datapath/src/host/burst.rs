@@ -3,7 +3,7 @@
 use meshgate_model::{HostRef, ObjectRef};
 use meshgate_wire::{
     offload::{Burst, Framing},
-    tunnel::{Header, PacketKey, Recipient, Sealed},
+    tunnel::{Header, Objection, PacketKey, Recipient, Sealed},
 };
 
 use super::{Host, config::Config, output::Output};
@@ -49,6 +49,8 @@ impl Output {
         sink: &mut dyn Sink,
     ) -> Option<()> {
         let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        // It may need a trailer.
+        (header.objection != Some(Objection::Wholly)).then_some(())?;
         let (tunnel, keys) = sink.burst_tunnel().zip(config.keys(header.tenant))?;
         let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
         let header = Header { timestamps: self.endpoint.peers.timestamps(to.id, now), ..*header };

@@ -103,9 +103,9 @@ impl Topology {
     /// Whether a router does anything else with the outside's packets for `address` than to put them on its subnet.
     pub fn is_diverted(&self, router: Id, address: IpAddr) -> bool {
         let start = Start::Outside(router);
-        self.tables
-            .last_network(RouteLookup { start, destination: address, ttl: u8::MAX })
-            .is_none()
+        let lookup = RouteLookup { start, destination: address, ttl: u8::MAX };
+        matches!(self.tables.lookup_route(lookup, &mut |_| ()), Err(RouteError::Down))
+            || self.tables.last_network(lookup).is_none()
     }
 
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.

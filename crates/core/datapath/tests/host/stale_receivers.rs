@@ -115,3 +115,10 @@ fn port_security_binds_at_a_host_that_has_missed_it() {
     world.edit(|cloud| cloud.port(server).port_security = true);
     assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [0; 2]);
 }
+
+#[test]
+fn the_outside_opens_no_flow_on_a_network_that_is_down_at_a_host_that_has_missed_that() {
+    let (mut world, client) = cut_off(false);
+    world.edit_network(|it| it.up = false);
+    assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [0; 2]);
+}

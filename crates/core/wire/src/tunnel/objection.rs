@@ -40,17 +40,17 @@ impl Objection {
         }
     }
 
-    /// TCP's data gets none, as in a burst. Its connection stalls all the same, since its ACKs are refused.
+    /// TCP's data gets none if it may be an answer, since that would split allowed segments in the underlay.
     #[cold]
     pub(super) fn trailer_for(self, frame: &[u8]) -> Option<[u8; Self::TRAILER_BYTES]> {
         let bytes = frame.get(ETHERNET_BYTES..)?;
         let packet = Ip::parse_bare(bytes).ok().filter(|it| it.bytes().len() == bytes.len())?;
         let number = match (self, packet.transport()) {
+            (Self::Wholly, _) => WHOLLY,
             (_, Transport::Tcp(tcp)) if tcp.payload_len > 0 && !tcp.flags.is_opening() => {
                 return None;
             }
             (Self::AsCall, _) => AS_CALL,
-            (Self::Wholly, _) => WHOLLY,
             (Self::Unsure(distance), _) => distance,
         };
         Some(number.to_be_bytes())

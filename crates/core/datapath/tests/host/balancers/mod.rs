@@ -540,3 +540,12 @@ fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
         .count();
     assert_eq!(moved, 0);
 }
+
+#[test]
+fn a_member_on_a_stale_host_gets_no_data_once_its_rule_has_gone() {
+    let Site { mut world, client, .. } = Site::new(false, 1);
+    let open = world.connect(client, VIP, TCP).unwrap();
+    world.cut(0, true);
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    assert!(!world.client_speaks(&open));
+}
