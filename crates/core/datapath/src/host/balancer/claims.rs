@@ -36,6 +36,9 @@ const CLAIM_TIME: Millis = Millis(900);
 /// A member that has lost claims again no sooner.
 const LOSS_TIME: Millis = Millis(100);
 
+/// A claim whose answers all come from this host can end at once and begin again, so each millisecond has only so many.
+const CLAIMS_AT_ONCE: u8 = 8;
+
 /// Stands for the one witness of a VM's flow, which is whichever host has that VM.
 const CLIENTS_HOST: HostId = HostId(0);
 
@@ -64,6 +67,8 @@ pub struct Claims {
     pub(super) searches: Searches<(ObjectRef, Flow)>,
     /// When each member was last written, and in which version. It may have been down just before.
     written: BTreeMap<ObjectRef, (Time, Version)>,
+    /// How often each claim has begun in that millisecond.
+    begun: (Time, BTreeMap<Key, u8>),
     silent: BTreeSet<HostId>,
     allowance: Allowance,
     /// It begins once the packet in hand waits or is stored, since all its answers may come from this host.
@@ -74,9 +79,21 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(seed: u64) -> Self {
-        let (attempts, searches, written, silent, allowance, next) = Default::default();
+        let (attempts, searches, written, begun, silent, allowance, next) = Default::default();
         let (notes, due) = (Notes::new(seed), Time::NEVER);
-        Self { attempts, notes, searches, written, silent, allowance, next, due }
+        Self { attempts, notes, searches, written, begun, silent, allowance, next, due }
+    }
+
+    fn may_begin(&mut self, key: Key, now: Time) -> bool {
+        if self.attempts.get(&key).is_some_and(|it| now < it.ends_at) {
+            return false;
+        }
+        if self.begun.0 != now {
+            self.begun = (now, BTreeMap::new());
+        }
+        let count = self.begun.1.entry(key).or_default();
+        *count = count.saturating_add(1);
+        *count <= CLAIMS_AT_ONCE
     }
 }
 
@@ -181,10 +198,11 @@ impl Executor {
         (key @ (tenant, _, member), client): (Key, Id),
         sink: &mut dyn Sink,
     ) -> Option<()> {
-        let (host, now) = (self.view(), self.uptime(self.now));
-        if self.claims.attempts.get(&key).is_some_and(|it| now < it.ends_at) {
+        let now = self.uptime(self.now);
+        if !self.claims.may_begin(key, now) {
             return None;
         }
+        let host = self.view();
         let (local, pool) =
             (host.ports.find(port)?, host.pool_of(ObjectRef { tenant, id: member })?.1);
         let flow = host.held_flow(port, key, client).map(|it| it.flow);
