@@ -4,6 +4,7 @@
 vlan     the backup has an earlier network of blue's on that VLAN.
 public   the backup has that address in quarantine, after red's use.
 revived  the backup has an unbound port of red's with that address.
+bound    the backup has that port as bound, and its VM starts again.
 
 forced_whole is a control for V7, with one forced member.
 """
@@ -84,14 +85,18 @@ def public():
     return verdict(lambda: vm("red", "h1", address), former, sender)
 
 
-def revived():
+def revived(is_bound=False):
     lab = Lab()
     network = lab.network("blue", "172.20.1.0/24")
     lab.edit("network", network.id, shared=True)
     sender = lab.vm("blue", network, "h0")
     port = lab.api.create("red", "port", network_id=network.id, security_groups=[lab.group("red")])
+    if is_bound:
+        lab.api.must("PUT", f"/ports/{port['id']}", {"port": {"binding:host_id": "h1"}})
     lab.cloud.backup()
     lab.api.must("DELETE", f"/ports/{port['id']}", who="red")
+    lab.run("wait")
+    time.sleep(1)
     former = lab.vm("green", network, "h0")
     restore(lab)
 
@@ -105,6 +110,10 @@ def revived():
         return guest
 
     return verdict(boot, former, sender)
+
+
+def bound():
+    return revived(is_bound=True)
 
 
 def force(lab):

@@ -4,10 +4,11 @@
 balancer  it was a load balancer's VIP.
 later     its network is shared only after the port's deletion.
 restored  a restore has erased the port, and the sharing too.
+wiped     the same in a wiped store. The owner asks for that address, until it gets it or h0 is retired.
 """
 import time
 
-from lab import ARGUMENTS, PORT, Lab, Post, rig
+from lab import ARGUMENTS, PORT, Lab, Post, rig, wait_for
 
 
 def cut(lab):
@@ -75,6 +76,27 @@ def restored():
     lab.cloud.restore(1000)
     time.sleep(3)
     return verdict(post, sender, former, lab.vm("blue", network, "h1"))
+
+
+def wiped():
+    lab = Lab(hosts=2)
+    cloud, network = lab.cloud, lab.network("blue", "10.7.0.0/24")
+    cloud.backup()
+    share(lab, network, "red")
+    post, sender, former = two_on_h0(lab, network, "red")
+    cut(lab)
+    lab.restore_into_wiped_store()
+    port = {"port": {"network_id": network, "fixed_ips": [{"ip_address": former.ip}]}}
+    made = lab.api.insist("POST", "/ports", port, "blue")
+    if made.ok:
+        lab.api.must("DELETE", f"/ports/{made.body['port']['id']}", who="blue")
+        return verdict(post, sender, former, lab.vm("blue", network, "h1", ip=former.ip))
+    is_named = "h0 may serve ports" in cloud.command("status", check=False).stdout
+    lab.vm("blue", lab.network("blue", "10.8.0.0/24"), "h1")
+    cloud.stop("h0")
+    cloud.retire("h0", "--force")
+    is_freed = wait_for(lambda: lab.api.call("POST", "/ports", port, "blue").ok, 10)
+    return rig.CONTROL or not (is_named and is_freed), f"{made.status}; status names h0: {is_named}; its retirement frees the address: {is_freed}"
 
 
 rig.main(globals()[ARGUMENTS[0]])

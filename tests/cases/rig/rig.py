@@ -27,9 +27,10 @@ TESTS = pathlib.Path(__file__).resolve().parents[2]
 sys.path[1:1] = [str(TESTS / "contract"), str(TESTS)]
 
 from api import Api  # noqa: E402
-from cloud import Cloud  # noqa: E402
+from cloud import WORK, Cloud  # noqa: E402
 from guests import Guests  # noqa: E402
-from linux import sh  # noqa: E402
+from linux import Incomplete, sh, wait_for  # noqa: E402
+from lives import empty_store  # noqa: E402
 from record import Recorder  # noqa: E402
 from traffic import Traffic  # noqa: E402
 
@@ -50,6 +51,13 @@ class World:
             self.traffic = Traffic(self.record)
             self.guests = Guests(self.cloud, self.api, self.traffic, random.Random())
             self.red, self.green, self.blue = self.guests.tenants
+
+    def restore_into_wiped_store(self):
+        flags = self.cloud.rebuild_flags()
+        empty_store(self.cloud, forget=True)
+        self.cloud.command(f"restore {WORK}/backup --epoch 1000 {flags}")
+        if not wait_for(lambda: self.api.call("GET", "/networks").ok, 30):
+            raise Incomplete("the epoch did not open")
 
 
 def main(case):

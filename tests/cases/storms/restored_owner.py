@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Since the backup, a VLAN has gone from red to green. Green's host misses the restore, and red's VM comes back.
 
-In the control, that host hears of the restore.
+In the control, that host hears of the restore. With `wiped`, the store has lost all its disks.
 """
 
 import time
 
-from lab import FLAT, Lab, Post, rig, wait_for
+from lab import ARGUMENTS, FLAT, Lab, Post, rig, wait_for
 
 VLAN = FLAT | {"provider:network_type": "vlan", "provider:segmentation_id": 100}
 
@@ -24,7 +24,10 @@ def case():
     green = lab.vm("green", lab.network("green", "192.168.5.0/24", **VLAN), "h1", ip="192.168.5.11")
     if not rig.CONTROL:
         cloud.cut("h1", cloud.relays)
-    cloud.restore(1000)
+    if "wiped" in ARGUMENTS:
+        lab.restore_into_wiped_store()
+    else:
+        cloud.restore(1000)
     wait_for(lambda: api.call("GET", "/networks").ok, 20)
     new = api.insist("POST", "/ports", {"port": {"network_id": network}}, "red").status
     bound = api.insist("PUT", f"/ports/{red.port}", {"port": {"binding:host_id": "h2"}})

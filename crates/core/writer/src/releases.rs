@@ -203,16 +203,20 @@ impl View {
             && (self.confirmed_epoch < epoch || self.awaited_epoch.is_some())
     }
 
-    /// Such a host; one that is away, if there is any.
-    pub(crate) fn host_before_epoch(&self) -> Option<(HostId, Arc<str>)> {
+    /// Those hosts, with their names.
+    pub fn hosts_before_epoch(&self) -> impl Iterator<Item = (HostId, &str)> {
         let epoch = self.revision.epoch();
         let hosts = self.has_forgotten_ports().then(|| self.hosts()).into_iter().flatten();
         let lacking = hosts.filter(move |(id, host)| {
             host.role == HostRole::Host && self.applied.by(*id).revision.epoch() < epoch
         });
-        lacking
-            .min_by_key(|&(id, _)| self.is_present(id))
-            .map(|(id, host)| (id, host.name.as_str().into()))
+        lacking.map(|(id, host)| (id, host.name.as_str()))
+    }
+
+    /// One of them that is away, if there is any.
+    pub(crate) fn host_before_epoch(&self) -> Option<(HostId, Arc<str>)> {
+        let (id, name) = self.hosts_before_epoch().min_by_key(|&(id, _)| self.is_present(id))?;
+        Some((id, name.into()))
     }
 
     /// How long a release is still in quarantine, at least.

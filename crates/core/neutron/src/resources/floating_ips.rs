@@ -72,6 +72,10 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let address = fields.optional("floating_ip_address", Field::ipv4)?;
     let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address, owner: "network:floatingip" };
+    // A port on the external network may have had any address.
+    if let Some(why) = edit.claims.awaits_restore() {
+        return Err(Error::conflict("IpAddressGenerationFailure", why.explain(call.caller)));
+    }
     let public = external.claim(edit, call.caller, id, wish)?;
     edit.put(
         id,

@@ -387,9 +387,9 @@ impl Claims for Addresses<'_> {
     }
 
     fn awaits_restore(&self) -> Option<Withheld> {
-        let view = self.context.view;
-        let (host, name) = view.restore_awaits.as_ref()?;
-        self.awaits_host.update(|it| it || view.is_present(*host));
+        let (_, name) = self.context.view.restore_awaits.as_ref()?;
+        // Also for one that is absent: the epoch may have only just begun.
+        self.awaits_host.set(true);
         Some(Withheld::Restored(name.to_string()))
     }
 

@@ -91,7 +91,7 @@ fn after_a_restore_no_request_is_carried_out_until_every_gateway_follows() {
     rig.run(0, claim(&rig, "a", Some(ADDRESS)));
     rig.confirm(&GATEWAYS);
     rig.pass(2000);
-    rig.store = backup.restored();
+    rig.store = backup.restored_whole();
     rig.feed(0);
     rig.confirm(&GATEWAYS[..1]);
     let number = rig.submit(0, claim(&rig, "a", Some(ADDRESS)));

@@ -201,7 +201,7 @@ fn a_binding_waits_for_a_host_that_is_about_to_reconnect() {
         let ports = ports_with_an_old_first(&mut rig);
         if is_restore {
             report(&mut rig, "host-0");
-            rig.store = rig.store.clone().restored();
+            rig.store = rig.store.clone().restored_whole();
             rig.feed(0);
             rig.confirm(&GATEWAYS);
             rig.pass(1100);

@@ -426,19 +426,86 @@ fn a_restored_port_is_not_bound_while_a_host_delivers_its_address_to_another_pro
 }
 
 #[test]
-fn a_wiped_store_gives_no_forgotten_guests_address_away() {
+fn a_restored_port_becomes_no_subport_while_a_host_delivers_its_address_to_another_project() {
     let rig = &mut start();
-    let (network, backup) = (&unshared(rig), rig.store.clone());
-    set_shared(rig, network, true);
-    let (_, address) = vm(rig, "red", network);
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.2"));
+    let (_, made) = run(rig, port("admin", network, Some(&address)));
+    let (parent, _) = vm(rig, "admin", network);
+    let trunk = rig.create("admin", "trunk", json!({"port_id": parent["id"]}));
+    let backup = rig.store.clone();
+    delete(rig, "port", &made);
+    assert_eq!(vm(rig, "green", network).1, address);
+    restore(rig, &backup);
+    let subport = json!({"port_id": made["id"], "segmentation_type": "vlan", "segmentation_id": 7});
+    let path = format!("trunks/{trunk}/add_subports");
+    let add = || write("admin", "PUT", &path, json!({"sub_ports": [subport]}), None);
+    assert_eq!(run(rig, add()).0, 409);
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, add()).0, 200);
+}
+
+/// The store is wiped and gets the backup, and `host-0` hears nothing of that.
+fn lose_store(rig: &mut Rig, backup: Store) {
     rig.store = backup.restored();
     (0..10).for_each(|_| hear(rig, &OTHER));
-    assert!((0..20).all(|_| vm(rig, "blue", network).1 != address));
-    assert_eq!(run(rig, port("green", network, None)).0, 409);
-    let (status, _) = run(rig, port("blue", network, Some(&address)));
-    meshgate_testkit::expect_failure("a-lost-store-forgets-a-networks-sharing", || {
-        assert_eq!(status, 409)
-    });
+}
+
+fn run_beside_absent_host(rig: &mut Rig, write: Write) -> (u16, Value) {
+    let write = rig.prepare(0, write);
+    let number = rig.submit(0, write);
+    for _ in 0..4 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        hear(rig, &OTHER);
+    }
+    let response = rig.finish(0, number).response;
+    (response.status, member(&response.body))
+}
+
+#[test]
+fn a_wiped_store_gives_no_forgotten_guests_address_away() {
+    for is_retired in [false, true] {
+        let rig = &mut start();
+        let network = &unshared(rig);
+        let (_, spare) = run(rig, port("blue", network, Some(&json!("10.0.0.9"))));
+        let backup = rig.store.clone();
+        set_shared(rig, network, true);
+        let (_, address) = vm(rig, "red", network);
+        lose_store(rig, backup);
+        let path = format!("ports/{}", spare["id"].as_str().unwrap());
+        let requests = |public: &str| {
+            let any = json!({"project_id": "blue", "network_id": network});
+            [
+                port("blue", network, Some(&address)),
+                post("admin", "port", any),
+                write("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}), None),
+                post("admin", "floatingip", json!({"floating_network_id": public})),
+            ]
+        };
+        let answers = requests(&rig.public).map(|it| run_beside_absent_host(rig, it));
+        assert!(answers.iter().all(|it| it.0 == 409), "{answers:?}");
+        assert!(answers[0].1.to_string().contains("host-0"), "{answers:?}");
+        if is_retired {
+            rig.run(0, plain(Work::Remove { name: "host-0".into(), force: true }));
+            rig.feed(0);
+            rig.pass(1000);
+        } else {
+            hear(rig, &BOTH);
+        }
+        assert_eq!(requests(&rig.public).map(|it| run(rig, it).0), [201, 201, 200, 201]);
+    }
+}
+
+#[test]
+fn a_wiped_store_waits_for_no_host_to_move_a_vm_or_to_fill_a_new_network() {
+    let rig = &mut start();
+    let network = &unshared(rig);
+    let ((made, _), backup) = (vm(rig, "blue", network), rig.store.clone());
+    lose_store(rig, backup);
+    let path = format!("ports/{}", made["id"].as_str().unwrap());
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}));
+    let (network, _) = &shared(rig, private());
+    assert_eq!(["red", "green"].map(|it| vm(rig, it, network).1), ["10.0.0.2", "10.0.0.3"]);
 }
 
 #[test]

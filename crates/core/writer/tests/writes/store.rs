@@ -70,6 +70,15 @@ impl Store {
         store
     }
 
+    /// The same, by a restore that found no port to erase. So no host is waited for.
+    pub fn restored_whole(self) -> Self {
+        let (old, mut store) = (self.snapshot(), self.restored());
+        for write in meshgate_writer::account_for_epoch(&old, &store.snapshot()).unwrap() {
+            assert!(matches!(store.commit(&write), Outcome::Saved(_)));
+        }
+        store
+    }
+
     /// As release 0.1.0 writes it.
     pub fn without_escrow(mut self) -> Self {
         self.tenants.values_mut().for_each(|(head, _)| head.escrow = None);

@@ -15,9 +15,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The epoch has begun whatever becomes of this. Without it, the API servers wait for every host.
 pub(super) async fn account(claim: &Claim<'_>, epochs: (Epoch, Epoch), begun: Snapshot) {
     if let Err(error) = write(claim, epochs, begun).await {
-        tracing::warn!(
-            "new ports on shared networks wait until every host has the new epoch: {error:#}"
-        );
+        tracing::warn!("new ports wait until every host has the new epoch: {error:#}");
     }
 }
 

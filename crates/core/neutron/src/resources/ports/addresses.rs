@@ -226,10 +226,6 @@ fn lowest_free(
         };
         let will_do = |ip: &FixedIp| !taken.contains(ip) && reserved::may_draw(edit, project, *ip);
         let (start, end) = (number_of(pool.start), number_of(pool.end));
-        let far = reserved::far_starts(edit, (start, end)).flat_map(free_from);
-        if let Some(ip) = far.take(MAX_PASSED_OVER).find(will_do) {
-            return Some(ip);
-        }
         let mut in_order = free_from(start).peekable();
         in_order.by_ref().take(MAX_PASSED_OVER).find(will_do).or_else(|| {
             in_order.peek()?;

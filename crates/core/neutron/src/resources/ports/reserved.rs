@@ -1,15 +1,13 @@
 //! Free addresses and MACs that a project may not have, because they are still in use for another.
 
-use meshgate_model::{FixedIp, Id, Mac, Project, TenantId};
+use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 
 use crate::{
     Caller, Edit, Error, Reusable, Withheld,
     http::Result,
     resources::public,
-    state::{Key, Kind, Network, Port, Subnet},
+    state::{Key, Network, Port, Subnet},
 };
-
-const FAR_STEPS: u128 = 16;
 
 /// Its subnet, unless that is external. Those addresses are claimed.
 fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
@@ -52,18 +50,17 @@ pub(super) fn may_draw_mac(edit: &Edit<'_>, network: Id, mac: Mac) -> bool {
     edit.claims.withheld(Reusable::Mac(network, mac), TenantId::FLEET).is_none()
 }
 
-/// Where in a pool to look before its start, from the top down. Ports that the store has forgotten got the
-/// lowest addresses, and their network may have been shared.
-pub(super) fn far_starts(
-    edit: &Edit<'_>,
-    (start, end): (u128, u128),
-) -> impl Iterator<Item = u128> {
-    let step = (end - start) / FAR_STEPS + 1;
-    let first = edit
-        .claims
-        .has_forgotten_ports()
-        .then(|| end - u128::from_le_bytes(edit.cloud.random()) % step);
-    std::iter::successors(first, move |it| it.checked_sub(step).filter(|&it| it > start))
+/// `Some` while a host may serve ports that a lost store has forgotten, and one may have had these addresses. Any
+/// network that is older than this epoch may have been shared since the backup.
+fn forgotten(edit: &Edit<'_>, port: &meshgate_model::Port) -> Option<Withheld> {
+    if !edit.claims.has_forgotten_ports() {
+        return None;
+    }
+    let is_old = Version(port.network.0).epoch() < edit.version().epoch();
+    let is_external = edit.get(port.network).is_some_and(|it: &Network| it.external);
+    let is_routed = |ip: &FixedIp| subnet_of(edit, *ip).is_some_and(|it| it.is_routed);
+    (is_old || is_external || port.fixed_ips.iter().any(is_routed))
+        .then(|| edit.claims.awaits_restore())?
 }
 
 /// Refuses a port that is about to get an address which a host or the outside may still use for another.
@@ -77,14 +74,8 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     let (had, mut macs) = (old.map(macs).unwrap_or_default(), macs(port));
     macs.retain(|it| !had.contains(it));
     let project = port.object.project();
-    if edit.claims.has_forgotten_ports()
-        && !(new.is_empty() && macs.is_empty())
-        && (project != Project::Owner
-            || edit.ids(Key::Names(network, Kind::Policy)).next().is_some()
-            || edit
-                .get(network)
-                .is_some_and(|it: &Network| it.external || it.object.segment.is_some()))
-        && let Some(why) = edit.claims.awaits_restore()
+    if !(new.is_empty() && macs.is_empty())
+        && let Some(why) = forgotten(edit, &port.object)
     {
         return Err(Error::conflict("IpAddressGenerationFailure", why.explain(caller)));
     }
@@ -108,11 +99,10 @@ pub(super) fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
     let project = port.object.project().guest().unwrap_or(edit.id());
     let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
     let mut held = addresses.chain([Reusable::Mac(*network, *mac)]);
-    if binding.is_none()
-        && held.any(|it| matches!(edit.claims.withheld(it, project), Some(Withheld::ByHost(_))))
-    {
-        let message = "Another project has had this port's address, and a host has yet to \
-                       confirm its release. Try again once that host has, or is retired.";
+    let is_withheld = |it| matches!(edit.claims.withheld(it, project), Some(Withheld::ByHost(_)));
+    if binding.is_none() && (held.any(is_withheld) || forgotten(edit, &port.object).is_some()) {
+        let message = "The cloud was restored, and a host may still deliver this port's address to \
+                       another project. Try again once that host has caught up, or is retired.";
         return Err(Error::conflict("IpAddressInUse", message));
     }
     Ok(())

@@ -74,6 +74,13 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     }
     status.problems.splice(..0, server.why_closed(&view).filter(|_| is_open));
     status.problems.extend(overdue);
+    let absent = view.hosts_before_epoch().filter(|&(id, _)| !view.is_present(id));
+    status.problems.extend(absent.take(MAX_NAMES).map(|(_, name)| {
+        format!(
+            "{name} may serve ports that the store has forgotten, so no older network takes a new \
+             port: bring it back, or switch it off and retire it"
+        )
+    }));
     status.problems.extend(view.withheld_networks().take(MAX_NAMES).map(|id| {
         format!(
             "the restored network {id} carries nothing, since another project may be on its \
