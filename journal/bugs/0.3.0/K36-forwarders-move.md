@@ -15,4 +15,5 @@
 **The rest, later.** Any boot now keeps the age of the port's last table, and a binding that comes back from another host begins it again. The last host of a cold migration sends that age with its flows.
 The tests are `a_vm_that_has_once_moved_forwards_a_neighbours_datagrams_after_its_boot` and `a_vm_forwards_a_neighbours_datagrams_after_a_cold_migration`.
 
-**Left.** If no host has the last flows, the wait stays: `a_vm_forwards_a_neighbours_datagrams_after_its_evacuation`. The neighbour's host does know whether it translates that socket. Asking it was not attempted.
+**After an evacuation** no host has the last flows, and that age proved nothing. Now [the neighbour's host is asked](BE5-forwarder-waits-after-a-failed-move.md), which also replaced the age of a cold migration.
+The test is `a_vm_forwards_a_neighbours_datagrams_after_its_evacuation`.

@@ -38,6 +38,20 @@ impl Flow {
         left
     }
 
+    /// The same flow between two ports, for a socket that has had `old` until now.
+    #[must_use]
+    pub fn in_place_of(mut self, old: &Self) -> Self {
+        if old.is_translated_datagram() || old.was_translated() {
+            self.proto.bits |= flag::WAS_TRANSLATED;
+        }
+        self
+    }
+
+    /// Whether its socket had a translation on this host, before its datagrams were sent to another VM.
+    pub fn was_translated(&self) -> bool {
+        self.proto.has(flag::WAS_TRANSLATED) && self.protocol() != protocol::TCP
+    }
+
     /// Whether it is a handshake that a gateway has reported, and that has had no segment since.
     #[inline]
     pub fn is_recalled(&self) -> bool {

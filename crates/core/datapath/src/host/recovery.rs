@@ -12,7 +12,7 @@ use meshgate_wire::{
 };
 
 use super::{
-    balancer,
+    balancer, neighbours,
     queue::Wait,
     renewal, sightings,
     verdict::{SideEffect, Verdict},
@@ -156,6 +156,14 @@ pub fn after(
         && let Some(wait) = balancer::check_claim(host, local, ct_state, effects)
     {
         return Some(wait);
+    }
+    if let CtState::New(flow) = ct_state
+        && flow.belongs_to_run()
+        && flow.is_translated_datagram()
+        && host.now < local.knows_handed_back_from()
+        && let Some(verdict) = neighbours::check(host, local, flow, effects)
+    {
+        return Some(verdict);
     }
     let refusal = match source {
         _ if !local.may_use(flow) => DropReason::Unconfirmed,

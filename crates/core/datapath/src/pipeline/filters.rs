@@ -10,12 +10,12 @@
 //! The VM may also answer its router directly. Its table has one flow for the connection, which is the
 //! translated one. The leg between the filter and the VM has the same tuple, and passes by that flow
 //! without changing it. The filter's host needs no state to hand a packet back, only to refuse it
-//! once the route is gone. While it may have lost that state, it translates no neighbour's new datagrams.
+//! once the route is gone. While it may have lost that state, it asks the VM's host before it translates a datagram.
 
 use std::net::IpAddr;
 
 use meshgate_model::Id;
-use meshgate_wire::packet::{FlowKey, PacketMeta, Transport, protocol};
+use meshgate_wire::packet::{FlowKey, PacketMeta, Transport};
 
 use super::{CtState, View, conntrack::Peer, nat};
 use crate::{
@@ -75,16 +75,21 @@ pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), Drop
     if is_cut { Err(DropReason::FlowCut) } else { Ok(()) }
 }
 
-/// Refuses to translate a datagram from a neighbour's address, while this port may have lost the flow that
-/// [`check_route`] would refuse it by.
-#[inline]
-pub fn check_never_handed_back(view: &View, key: &FlowKey, router: Id) -> Result<(), DropReason> {
-    let is_neighbour = |vm: PortEntry| vm.id() != view.id;
-    let may_have_been = key.protocol != protocol::TCP
-        && view.now < view.knows_handed_back_from
-        && view.port.fixed_ips.iter().all(|ip| ip.address != key.source)
-        && view.tenant.connected_port(router, key.source).is_some_and(is_neighbour);
-    if may_have_been { Err(DropReason::FlowCut) } else { Ok(()) }
+impl<'a> View<'a> {
+    /// The other VM whose address a translated flow of this port has.
+    pub fn neighbour_behind(&self, flow: &Flow) -> Option<PortEntry<'a>> {
+        let source = flow.sent_by(Side::Vm).source;
+        let is_own = self.port.fixed_ips.iter().any(|ip| ip.address == source);
+        let vm = self.tenant.connected_port(nat::router_of(self, flow)?, source);
+        vm.filter(|it| !is_own && it.id() != self.id)
+    }
+
+    /// Whether the datagrams that this port's VM sends with that tuple have no translation, as far as its host can know.
+    pub fn has_no_translation(&self, key: &FlowKey) -> bool {
+        let found = self.flows.find(self.port_index, key, self.now);
+        !nat::may_lack(self, key)
+            && found.is_none_or(|it| !it.flow.is_translated() && !it.flow.was_translated())
+    }
 }
 
 /// For a packet from the port `source` to one without port security. That has flows only for the datagrams that it hands back.

@@ -52,8 +52,14 @@ impl Leftovers {
         let Some((queries, until)) = &mut self.queries else { return };
         // A gateway before 0.4.0 sends all flows of datagrams, whatever it is asked.
         let scope = queries.asker.scope;
+        let addresses = cx.config.into_iter().flat_map(|it| &it.fixed_ips).map(|it| it.address);
+        let is_own = |flow: &Flow| addresses.clone().any(|it| it == flow.sent_by(Side::Vm).source);
         let leftover = |flow: Flow| match (scope, flow.protocol() == protocol::TCP, flow.nat?) {
             (Scope::Handshakes, true, _) => Some(flow),
+            // The socket of another VM, for which this one forwards, has outlasted the boot.
+            (Scope::EarlierLives, false, NatKind::Source) if !is_own(&flow) => {
+                Some(flow.after_boot())
+            }
             (Scope::EarlierLives, false, NatKind::Source) => {
                 Some(flow.reservation(Side::Peer, NatKind::Source))
             }

@@ -88,6 +88,7 @@ impl Queries {
                     life,
                     term,
                     scope,
+                    reads_ports: true,
                 };
                 queries.push((HostRef { id, tunnel }, query));
             }

@@ -139,12 +139,11 @@ pub fn disown(run: u64, cx: &mut Context) {
 }
 
 /// Takes those that belong to no run from any copy that is at hand. The table claims nothing by that, so a refusal is no loss to it.
-/// Returns whether all have found room.
-pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
+pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     let has_booted = cx.serving().is_some_and(|it| it.is_booted && it.child.is_none());
     let lineage = cx.ownership().lineage();
     let others = flows.filter(|it| !it.belongs_to_run()).map(|it| lineage.foreign(it));
-    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx) == Refused::Nothing
+    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx);
 }
 
 /// Call it before taking the whole past from the run's own parent. What that has not listed has ended since an earlier visit.

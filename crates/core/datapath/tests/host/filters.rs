@@ -623,11 +623,70 @@ fn a_vm_forwards_a_neighbours_datagrams_after_a_cold_migration() {
 
 #[test]
 fn a_vm_forwards_a_neighbours_datagrams_after_its_evacuation() {
-    let arrives = forwards_after_boot(|world, vm| {
+    assert!(forwards_after_boot(|world, vm| {
         world.hosts[1].kill();
         cold_move(world, vm, 2);
-    });
-    meshgate_testkit::expect_failure("forwarder-waits-after-a-boot", || assert!(arrives));
+    }));
+}
+
+#[test]
+fn a_neighbours_stream_keeps_its_public_port_after_the_forwarders_evacuation() {
+    let mut world = World::new();
+    let (forwarder, neighbour) = (world.vm(1, "10.0.0.9"), world.vm(3, "10.0.0.5"));
+    world.edit(|cloud| cloud.port(forwarder).port_security = false);
+    let call = world.packet(neighbour, SERVER, Kind::Udp);
+    let (_, before) = world.send(forwarder, &call).unwrap();
+    world.hosts[1].kill();
+    cold_move(&mut world, forwarder, 2);
+    world.boot(forwarder);
+    assert_eq!(world.send(forwarder, &call).map(|it| it.1.from), Some(before.from));
+}
+
+#[test]
+fn a_vm_forwards_a_neighbours_datagrams_wherever_its_port_has_been() {
+    for hosts in [[2, 1], [0, 2], [2, 3]] {
+        let mut world = World::new();
+        let (forwarder, neighbour) = (world.vm(1, "10.0.0.9"), world.vm(3, "10.0.0.5"));
+        world.edit(|cloud| cloud.port(forwarder).port_security = false);
+        for host in hosts {
+            world.edit(|cloud| cloud.bind(forwarder, host));
+            world.wait(1_500);
+        }
+        world.boot(forwarder);
+        world.restart(hosts[1], Disk::Empty);
+        world.send_rarp(forwarder);
+        world.wait(2_000);
+        let call = world.packet(neighbour, SERVER, Kind::Udp);
+        assert!(world.send(forwarder, &call).is_some(), "{hosts:?}");
+    }
+}
+
+/// The VM's host has the flow back from the gateways, which do not know of the filter. Or the VM first spoke to its router.
+#[test]
+fn a_filter_that_has_lost_a_flow_takes_it_from_no_host_that_has_just_translated_it() {
+    for is_resumed in [false, true] {
+        let mut it = all().next().unwrap();
+        let server = it.server;
+        it.world.edit(|cloud| cloud.detail(server).floating.clear());
+        let call = it.world.packet(server, SERVER, Kind::Udp);
+        let seen = it.outward(&call, is_resumed).unwrap();
+        assert!(it.inward(&seen.reply(Kind::Udp)).is_some());
+        if is_resumed {
+            it.world.restart(1, Disk::Empty);
+        }
+        it.assert_keeps_its_translation(&(call.clone(), seen));
+        it.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+        it.world.restart(2, Disk::Empty);
+        for _ in 0..5 {
+            it.hand_to_filter(&call.bytes());
+            it.world.settle();
+            it.world.wait(1_000);
+            it.world.arrived.clear();
+            assert_eq!(it.world.send(it.outer, &call), None, "{is_resumed}");
+        }
+        let other = it.world.packet(server, SERVER, Kind::Udp);
+        assert!(it.world.send(it.outer, &other).is_some());
+    }
 }
 
 fn cold_move(world: &mut World, vm: meshgate_model::ObjectRef, host: usize) {

@@ -1,5 +1,6 @@
 //! SCTP, DCCP and UDP-Lite have ports, although no rule or NAT looks at them.
 
+use meshgate_model::ObjectRef;
 use meshgate_wire::packet::IpHeader;
 
 use crate::world::*;
@@ -20,10 +21,6 @@ fn passes(world: &mut World, protocol: u8, (party, from): End, to: &str, ports: 
 
 #[test]
 fn a_call_admits_only_the_answers_between_its_own_ports() {
-    meshgate_testkit::expect_failure("sctp-is-not-tracked-by-its-ports", call_and_try_other_ports);
-}
-
-fn call_and_try_other_ports() {
     for (protocol, is_outside) in
         [33, 132, 136].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -46,4 +43,59 @@ fn call_and_try_other_ports() {
             world.move_to(vm, host);
         }
     }
+}
+
+const SCTP: u8 = 132;
+const PEER: End = (Party::Outside, "203.0.113.9");
+const FLOATING: &str = "198.19.0.1";
+
+/// A VM without an ingress rule has called the outside from two ports.
+fn with_two_calls() -> (World, ObjectRef) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| {
+        cloud.float(vm, FLOATING);
+        cloud.delete(Cloud::INGRESS);
+    });
+    for port in [4000, 4001] {
+        assert!(passes(&mut world, SCTP, (vm.into(), "10.0.0.5"), PEER.1, [port, 2905]));
+    }
+    (world, vm)
+}
+
+fn admitted(world: &mut World) -> [bool; 4] {
+    [[2905, 22], [0, 0], [2905, 4000], [2905, 4001]]
+        .map(|it| passes(world, SCTP, PEER, FLOATING, it))
+}
+
+#[test]
+fn calls_keep_their_ports_through_a_restart_and_a_lost_table() {
+    for disk in [Disk::Kept, Disk::Empty, Disk::Blank] {
+        let (mut world, vm) = with_two_calls();
+        assert_eq!(admitted(&mut world), [false, false, true, true]);
+        world.restart(0, disk);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        assert_eq!(admitted(&mut world), [false, false, true, true]);
+    }
+}
+
+#[test]
+fn a_call_without_ports_admits_none() {
+    let (mut world, vm) = with_two_calls();
+    assert!(passes(&mut world, SCTP, (vm.into(), "10.0.0.5"), PEER.1, [0, 0]));
+    assert_eq!(admitted(&mut world), [false, false, true, true]);
+}
+
+#[test]
+fn a_peers_call_ends_with_its_rule_beside_the_vms_own() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, FLOATING));
+    let own = (vm.into(), "10.0.0.5");
+    assert!(passes(&mut world, SCTP, own, PEER.1, [4000, 2905]));
+    assert!(passes(&mut world, SCTP, PEER, FLOATING, [2905, 4001]));
+    assert!(passes(&mut world, SCTP, own, PEER.1, [4001, 2905]));
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    assert_eq!(admitted(&mut world), [false, false, true, false]);
 }

@@ -33,6 +33,18 @@ pub mod protocol {
     pub const UDP: u8 = 17;
     /// RFC 4443.
     pub const ICMPV6: u8 = 58;
+    /// RFC 4340.
+    pub const DCCP: u8 = 33;
+    /// RFC 9260.
+    pub const SCTP: u8 = 132;
+    /// RFC 3828.
+    pub const UDP_LITE: u8 = 136;
+
+    /// Whether its header begins with two ports that NAT never changes.
+    #[inline]
+    pub fn has_fixed_ports(protocol: u8) -> bool {
+        matches!(protocol, DCCP | SCTP | UDP_LITE)
+    }
 }
 
 /// ICMP types, RFC 792.

@@ -13,9 +13,6 @@ use super::{
 
 const IP_CHECKSUM_AT: usize = 10;
 
-const DCCP: u8 = 33;
-const UDP_LITE: u8 = 136;
-
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
     fn bytes_mut(&mut self) -> &mut [u8] {
         let length = self.bytes().len();
@@ -139,7 +136,7 @@ fn set_ports(packet: &mut [u8], layout: Layout, addresses: Sum, ports: [u16; 2])
         }
         _ if protocol == icmp => adjust(packet, at + 2, change),
         // Their checksums cover the addresses too.
-        DCCP | UDP_LITE if packet.len() >= at + 8 => {
+        protocol::DCCP | protocol::UDP_LITE if packet.len() >= at + 8 => {
             put16(packet, at + 6, never_zero(change.applied_to(be16(packet, at + 6))));
         }
         _ => {}

@@ -60,7 +60,7 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    /// Where the source and destination ports are. TCP, UDP and ICMP need eight bytes after the IP headers.
+    /// Where the source and destination ports are that NAT may change. TCP, UDP and ICMP need eight bytes after the IP headers.
     #[inline(always)]
     pub fn ports(self, packet: &[u8]) -> [Option<usize>; 2] {
         let Self { at, icmp, .. } = self;
@@ -77,7 +77,11 @@ impl Layout {
     #[inline]
     pub fn read_ports(self, packet: &[u8]) -> [u16; 2] {
         let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
-        let [from, to] = self.ports(packet);
+        let has_fixed_ports = protocol::has_fixed_ports(self.protocol)
+            && self.fragment.offset == 0
+            && packet.len() >= self.at + 4;
+        let [from, to] =
+            if has_fixed_ports { [Some(self.at), Some(self.at + 2)] } else { self.ports(packet) };
         [port(from), port(to)]
     }
 }
@@ -153,7 +157,7 @@ pub enum Transport {
         /// Its code.
         code: u8,
     },
-    /// A protocol without ports.
+    /// Any other protocol.
     Other,
     /// A fragment other than the first, which has no transport header.
     LaterFragment,

@@ -18,6 +18,7 @@ impl Bench {
             ..Header::default()
         };
         let payload = Message::Query(Query {
+            reads_ports: true,
             scope: Default::default(),
             generation,
             round: 1,

@@ -7,7 +7,7 @@ use crate::host::{
     addresses::{AddressEvent, Review},
     commit::cut_flow,
     gateways::Expectation,
-    queue::{Entry, Origin},
+    queue::{Entry, Origin, Wait},
     renewal, sightings,
     verdict::{Reply, SideEffect, Target},
 };
@@ -68,6 +68,10 @@ impl Executor {
                 let Some(index) = self.ports.index_of(port) else { return };
                 renewal::note_answer(&mut self.flows, index, answer, *now);
                 self.queues.retry_renewals(port, answer.0.key);
+            }
+            SideEffect::Untranslated(port, key) => {
+                self.untranslated.push((port, key));
+                self.queues.retry_key(Wait::Neighbour(key.source_port), port);
             }
             SideEffect::LimitShare(tenant, limit, answer) => {
                 self.qos.hear_share(tenant, limit, answer)

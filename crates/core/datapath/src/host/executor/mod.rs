@@ -81,6 +81,7 @@ pub struct Executor {
     /// How many the present event has made.
     fragments_made: usize,
     pub renewals: Renewals,
+    untranslated: Vec<(ObjectRef, meshgate_wire::packet::FlowKey)>,
     replicator: Replicator,
     members: Members,
     proofs: Proofs,
@@ -126,6 +127,7 @@ impl Executor {
             fragments: Fragments::new(seed),
             fragments_made: 0,
             renewals: Renewals::default(),
+            untranslated: Vec::new(),
             replicator: Replicator::default(),
             members: Members::default(),
             proofs: Proofs::new(seed),
@@ -149,6 +151,7 @@ impl Executor {
     pub fn set_time(&mut self, now: Time, sink: &mut dyn Sink) {
         (self.now, self.fragments_made) = (self.now.max(now), 0);
         self.renewals.expire(self.now);
+        self.untranslated.clear();
         for (entry, mut bytes, reason) in self.queues.take_expired(self.now) {
             self.output.stats.drops.count(reason);
             self.log_denial((&entry, &Frame::parse(&mut bytes)), reason, sink);
@@ -654,6 +657,7 @@ impl Executor {
             gateways,
             queues,
             renewals: &self.renewals,
+            untranslated: &self.untranslated,
             replicator: &self.replicator,
             monitors: &self.monitors,
             listeners: &self.listeners,
