@@ -45,6 +45,27 @@ fn a_stream_keeps_its_translation_whichever_gateway_fails_with_its_host() {
     }
 }
 
+#[test]
+fn a_stream_lives_from_its_latest_report_whichever_comes_first() {
+    for (lose, behind) in LOSSES.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.gateways[behind].is_dead = true;
+        world.wait(100_000);
+        keep_sending(&mut world, vm);
+        assert!(world.client_speaks(&stream));
+        world.gateways[behind].is_dead = false;
+        world.gateways[1 - behind].is_dead = true;
+        lose(&mut world, vm);
+        keep_sending(&mut world, vm);
+        world.gateways[1 - behind].is_dead = false;
+        keep_sending(&mut world, vm);
+        world.wait(120_000);
+        assert!(world.works(&stream), "{behind}");
+    }
+}
+
 /// Nobody has the flow, and a socket that was opened during the wait looks the same.
 #[test]
 fn a_stream_that_every_node_has_lost_gets_no_second_translation() {
