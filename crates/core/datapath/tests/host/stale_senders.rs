@@ -102,3 +102,16 @@ fn an_older_servers_answers_pass_a_forwarder_while_ports_are_created() {
     world.forge((0, 1), unmarked, &frame);
     assert_eq!(world.arrival().map(|it| it.0), Some(forwarder.into()));
 }
+
+/// An agent learns what a batch takes away before it applies that batch.
+#[test]
+fn a_sender_that_is_stale_too_binds_a_receiver_that_is_further_behind() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(1, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.cut(0, true);
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    let later = meshgate_model::Version(world.cloud.tenants[&client.tenant].0.0 + 1);
+    world.hosts[0].host.as_mut().unwrap().learn_revocations(&[(client.tenant, later)]);
+    let call = world.packet(client, "10.0.0.6:7", Kind::Udp);
+    assert_eq!(world.send(client, &call), None);
+}
