@@ -11,7 +11,6 @@ These commits are in the history, but their changes are not in the tree. The ful
 
 | seed | at | what happens |
 |---|---|---|
-| 8000000001111 | 6ba3df88 | The check of the doors finds an IPv6 frame that its port may not send. |
 | 7000009501581 | about fe6eab50 | An ARP request is judged corrupt. |
 | 5000000000033 | cbfe930c | The first packet that was held for a handshake is lost, after both agents restarted in an outage. |
 | 5000000002051 | 6ba3df88 | A ping is lost. |

@@ -10,7 +10,7 @@ use std::{
 
 use etherparse::{IpNumber, LaxIpSlice};
 use meshgate_datapath::Wire;
-use meshgate_model::{Id, Mac, Object, ObjectRef, Port};
+use meshgate_model::{Id, Mac, Object, ObjectRef, Port, Version};
 use meshgate_wire::{
     stream::{Update, UpdateKind},
     tunnel::{End, Kind, Marks, Names, Outgoing, Sealed},
@@ -20,6 +20,8 @@ use meshgate_wire::{
 #[derive(Default)]
 pub struct Doors {
     ports: BTreeMap<ObjectRef, Port>,
+    /// The version that last wrote each port.
+    written: BTreeMap<ObjectRef, Version>,
     /// The network, a fixed IP and the id of each port that is bound or a router's.
     addresses: BTreeSet<(ObjectRef, IpAddr, Id)>,
     /// By network.
@@ -51,6 +53,7 @@ impl Doors {
                         self.addresses.extend(keys(&port));
                     }
                     self.ports.insert(id, port);
+                    self.written.insert(id, update.version);
                 }
                 Ok(Some(Object::Network(network))) => {
                     self.wires.extend(network.segment.map(|it| (id, Wire::from(&it))));
@@ -88,6 +91,10 @@ impl Doors {
         let id = ObjectRef { tenant: header.tenant, id: header.source.port };
         let frame = start.and_then(|it| Frame::read(packet.clear.get(it..)?));
         let Some((port, frame)) = self.ports.get(&id).zip(frame) else { return };
+        // It passed its door before that, and has waited for a port of this host which has since moved.
+        if header.version < self.written[&id] {
+            return;
+        }
         // A routed frame has its router's MAC.
         let has_mac = header.kind == Kind::Data || !port.port_security || has_mac(port, frame.from);
         assert!(has_mac && self.may_send(id, port, &frame), "{id:?} may not send {frame:?}");
