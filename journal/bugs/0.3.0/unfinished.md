@@ -7,7 +7,6 @@ These commits are in the history, but their changes are not in the tree. The ful
 | ac9b0061 | Q3b, a balancer behind a middlebox |
 | 43a9ee17, 63c58956 | K56, a gateway that loses large frames |
 | 99cfe7ac | K62, the first UFO datagram. It costs two system calls for each frame |
-| 476d3294 | BC1a, BC1b and BC2 |
 
 | seed | at | what happens |
 |---|---|---|

@@ -2,8 +2,12 @@
 //!
 //! The sender applies the receiver's rules too, and sends the packet on with its [`Objection`]. A receiver with older config
 //! then holds it. Any other decides by itself, so its log has the drop, and a sender that is behind refuses nothing.
+//!
+//! Any other kind of change is in [`Unjudged`], whatever it is. A receiver that lacks such a one opens no flow.
 
-use meshgate_model::Direction;
+use std::{collections::BTreeMap, net::SocketAddrV4};
+
+use meshgate_model::{Direction, Id, Object, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport, icmp},
     tunnel::{Header, Objection},
@@ -14,6 +18,59 @@ use crate::{
     pipeline::{CtState, Firewall, View, can_open},
     tables::{RemoteEndpoint, Service},
 };
+
+/// Beyond so many ports, the older half of their changes count for every port.
+const MAX_CHANGED_PORTS: usize = 256;
+
+/// A tenant's changes whose effect on a packet its sender cannot tell. That is each one, unless it is known to be otherwise.
+#[derive(Debug, Default)]
+pub struct Unjudged {
+    /// The last that may concern any port.
+    all: Version,
+    /// The last of each VM's port, if that is later.
+    ports: BTreeMap<Id, Version>,
+}
+
+impl Unjudged {
+    /// A snapshot does not say what has changed.
+    pub fn since(version: Version) -> Self {
+        Self { all: version, ports: BTreeMap::new() }
+    }
+
+    /// Takes an entry of a delta, before the tables do. `is_held` says whether they have it as a rule or as a VM's port.
+    pub fn note(
+        &mut self,
+        (id, object): (Id, Option<&Object>),
+        version: Version,
+        is_held: impl FnOnce() -> bool,
+    ) {
+        match object {
+            // A sender applies the receiver's rules, and it alone chooses a member.
+            Some(Object::Rule(_) | Object::AddressGroup(_) | Object::Member(_)) => {}
+            Some(Object::Port(port)) if port.router.is_none() => {
+                self.ports.insert(id, version);
+            }
+            // Nor does it send anything to a port that is gone.
+            None if is_held() => drop(self.ports.remove(&id)),
+            _ => *self = Self::since(version),
+        }
+        if self.ports.len() > MAX_CHANGED_PORTS {
+            let mut versions = Vec::from_iter(self.ports.values().copied());
+            self.all = *versions.select_nth_unstable(MAX_CHANGED_PORTS / 2).1;
+            self.ports.retain(|_, it| *it > self.all);
+        }
+    }
+
+    /// The version that the host of `port` needs for a new flow. No permission has gone after `revoked`.
+    pub fn last_for(&self, port: Id, revoked: Version) -> Version {
+        self.ports.get(&port).copied().unwrap_or(self.all).min(revoked)
+    }
+}
+
+/// Whether a trailer leaves a packet of that length within the MTU.
+pub fn has_room(length: usize, mtu: Option<u16>) -> bool {
+    mtu.is_some_and(|mtu| length + Objection::TRAILER_BYTES <= mtu.into())
+}
 
 /// What the rules of a packet's receiver have against it. It comes `from` there with that tuple.
 #[inline]
@@ -72,4 +129,11 @@ pub fn must_wait(
             opens && header.version.0.saturating_sub(distance.into()) > view.tenant.version.0
         }
     }
+}
+
+/// Whether this host would give a packet from the outside to another address or port than its gateway's config names.
+pub fn is_misled(private: SocketAddrV4, ct_state: &CtState) -> bool {
+    ct_state.flow().map(|it| it.sent_by(Side::Vm)).is_some_and(|own| {
+        own.source != *private.ip() || private.port() != 0 && own.source_port != private.port()
+    })
 }

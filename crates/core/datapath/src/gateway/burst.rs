@@ -41,6 +41,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Option<()> {
         let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        (!header.objects_to_data()).then_some(())?;
         let (tunnel, (keys, version)) =
             sink.burst_tunnel().zip(self.config.keys(header.tenant).ok())?;
         let header = Header { sender: self.id()?, version, ..header };

@@ -49,6 +49,7 @@ impl Output {
         sink: &mut dyn Sink,
     ) -> Option<()> {
         let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        (!header.objects_to_data()).then_some(())?;
         let (tunnel, keys) = sink.burst_tunnel().zip(config.keys(header.tenant))?;
         let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
         let header = Header { timestamps: self.endpoint.peers.timestamps(to.id, now), ..*header };

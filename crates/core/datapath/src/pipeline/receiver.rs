@@ -2,11 +2,11 @@
 
 use meshgate_model::Id;
 use meshgate_wire::{
-    packet::{FlowKey, PacketMeta},
+    packet::{FlowKey, Ip, PacketMeta},
     tunnel::{BetweenHosts, Objection},
 };
 
-use super::{CtState, Firewall, Plan, View, balancer, conntrack::Peer};
+use super::{CtState, Firewall, Plan, View, balancer, can_open, conntrack::Peer};
 use crate::{
     conntrack::Side,
     revocation,
@@ -26,7 +26,30 @@ impl Plan<'_> {
 
 impl View<'_> {
     /// To a packet that `side` has sent, and that goes on to `receiver`.
+    #[inline]
     pub fn objection(
+        &self,
+        receiver: PortEntry,
+        (side, packet): (Side, &Ip<&[u8]>),
+        plan: &Plan,
+    ) -> Option<Objection> {
+        let refusal = || self.refusal(receiver, (side, &packet.meta()), plan);
+        let doubt = || {
+            let (tenant, peer) = (self.tenant, side.other());
+            let is_open = plan
+                .ct_state
+                .flow()
+                .is_some_and(|it| it.opener == peer || it.proto.has_answered(peer));
+            let is_doubted = !is_open
+                && can_open(packet.protocol(), packet.transport())
+                && revocation::has_room(packet.bytes().len(), tenant.mtu(receiver.network()));
+            let needed = || tenant.unjudged.last_for(receiver.id(), tenant.revoked());
+            is_doubted.then(|| Objection::unsure(tenant.version, needed()))
+        };
+        receiver.has_port_security().then(refusal).flatten().or_else(doubt)
+    }
+
+    fn refusal(
         &self,
         receiver: PortEntry,
         (side, meta): (Side, &PacketMeta),

@@ -40,7 +40,7 @@ pub use prefixes::Lengths;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};
-pub use topology::Topology;
+pub use topology::{Topology, WayIn};
 pub use unreadable::Unreadable;
 pub use wire::{PhysicalNetwork, Wire};
 

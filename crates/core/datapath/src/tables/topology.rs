@@ -9,6 +9,16 @@ use meshgate_wire::tunnel::End;
 use super::{Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Start, Tenant};
 use crate::{DropReason, pipeline::Sender};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WayIn {
+    /// It puts them on their subnet.
+    Plain,
+    /// It sends them elsewhere.
+    Diverted,
+    /// It is down, or that subnet's interface or network is.
+    Down,
+}
+
 #[derive(Debug)]
 pub struct Topology {
     tables: Tenant,
@@ -100,12 +110,18 @@ impl Topology {
         self.tables.public_port(address).map_or(&[], PortEntry::groups)
     }
 
-    /// Whether a router does anything else with the outside's packets for `address` than to put them on its subnet.
-    pub fn is_diverted(&self, router: Id, address: IpAddr) -> bool {
-        let start = Start::Outside(router);
-        self.tables
-            .last_network(RouteLookup { start, destination: address, ttl: u8::MAX })
-            .is_none()
+    /// What a router does with the outside's packets for a private address.
+    pub fn way_in(&self, router: Id, destination: IpAddr) -> WayIn {
+        let lookup = RouteLookup { start: Start::Outside(router), destination, ttl: u8::MAX };
+        let mut last = None;
+        let path = self.tables.lookup_route(lookup, &mut |hop| last = Some(hop));
+        match path {
+            _ if last.is_some_and(|it| it.route.is_none_or(|it| it.1 != destination)) => {
+                WayIn::Diverted
+            }
+            Err(RouteError::Down) => WayIn::Down,
+            _ => WayIn::Plain,
+        }
     }
 
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.

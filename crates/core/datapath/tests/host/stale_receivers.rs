@@ -51,7 +51,8 @@ fn a_host_that_has_missed_nothing_about_a_call_takes_it() {
         let other = world.vm(2, "10.0.0.7");
         assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [6; 2]);
         world.edit(|cloud| cloud.port(other).binding = None);
-        world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
+        let rule = world.edit(|cloud| cloud.add(0, Object::Rule(Rule::default())));
+        world.edit(|cloud| cloud.delete(rule));
         assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [6; 2]);
     }
 }

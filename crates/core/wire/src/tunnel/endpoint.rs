@@ -62,14 +62,14 @@ impl Endpoint {
         clear: &'a [u8],
         now: Duration,
     ) -> Result<Outgoing<'a>, BadTunnel> {
-        let (objection, mut header) = (header.objection, self.with_path(header, clear));
+        let (given, mut header) = (header, self.with_path(header, clear));
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?;
         let salt = self.peers.number(to.id, &mut header, 1, now);
         self.datagram.clear();
-        let unmarked = objection.filter(|_| header.objection_as_marks().is_none());
+        let unmarked = given.objection.filter(|_| header.objection_as_marks().is_none());
         seal_with(&header.to_bytes(key, salt), key, &mut self.datagram, |out| {
             out.extend_from_slice(clear);
-            if let Some(trailer) = unmarked.and_then(|it| it.trailer_for(clear)) {
+            if let Some(trailer) = unmarked.and_then(|it| it.trailer_for(given, clear)) {
                 out.extend(trailer);
             }
         });

@@ -2,11 +2,14 @@
 //!
 //! The header is full. So it takes the place of the marks if the packet has none, and else follows the
 //! IP packet as a *trailer* of two bytes. To earlier releases those are an Ethernet frame's padding.
+//! A gateway puts it in the place of the MACs, unless those name a balancer's member.
 
-use meshgate_model::Version;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use super::{End, Kind};
-use crate::packet::{ETHERNET_BYTES, Ip, Transport};
+use meshgate_model::{Mac, Version};
+
+use super::{BetweenHosts, End, Header, Kind, Marks};
+use crate::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, Transport};
 
 /// What the sender has against a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +18,7 @@ pub enum Objection {
     AsCall,
     /// No rule admits it, or the call that it would answer.
     Wholly,
-    /// The sender cannot tell. It last saw a permission taken away so many versions before the header's.
+    /// The sender cannot tell. A change that it cannot judge came so many versions before the header's.
     Unsure(u16),
 }
 
@@ -40,20 +43,25 @@ impl Objection {
         }
     }
 
-    /// TCP's data gets none, as in a burst. Its connection stalls all the same, since its ACKs are refused.
+    fn to_trailer(self) -> [u8; Self::TRAILER_BYTES] {
+        let number = match self {
+            Self::AsCall => AS_CALL,
+            Self::Wholly => WHOLLY,
+            Self::Unsure(distance) => distance,
+        };
+        number.to_be_bytes()
+    }
+
     #[cold]
-    pub(super) fn trailer_for(self, frame: &[u8]) -> Option<[u8; Self::TRAILER_BYTES]> {
+    pub(super) fn trailer_for(
+        self,
+        header: &Header,
+        frame: &[u8],
+    ) -> Option<[u8; Self::TRAILER_BYTES]> {
         let bytes = frame.get(ETHERNET_BYTES..)?;
         let packet = Ip::parse_bare(bytes).ok().filter(|it| it.bytes().len() == bytes.len())?;
-        let number = match (self, packet.transport()) {
-            (_, Transport::Tcp(tcp)) if tcp.payload_len > 0 && !tcp.flags.is_opening() => {
-                return None;
-            }
-            (Self::AsCall, _) => AS_CALL,
-            (Self::Wholly, _) => WHOLLY,
-            (Self::Unsure(distance), _) => distance,
-        };
-        Some(number.to_be_bytes())
+        let is_data = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.payload_len > 0 && !tcp.flags.is_opening());
+        (!is_data || header.objects_to_data()).then(|| self.to_trailer())
     }
 
     #[inline]
@@ -69,5 +77,57 @@ impl Objection {
     pub(super) fn from_marks(bits: u8, kind: Kind, source: End) -> Option<Self> {
         let mut all = [Self::AsCall, Self::Wholly, Self::Unsure(0)].into_iter();
         all.find(|it| kind == Kind::Data && it.to_marks(source) == Some(bits))
+    }
+}
+
+impl Header {
+    /// Whether its objection needs a trailer even on TCP's data, which then travels in no burst.
+    /// What may well be an allowed answer gets none, since the underlay would split each segment.
+    #[inline]
+    pub fn objects_to_data(&self) -> bool {
+        match self.objection {
+            Some(Objection::Wholly) => true,
+            Some(Objection::AsCall) => self.marks == Marks::BetweenHosts(BetweenHosts::Translated),
+            Some(Objection::Unsure(_)) | None => false,
+        }
+    }
+}
+
+/// What a gateway's config says of a packet from the outside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    /// What it has against it.
+    pub objection: Option<Objection>,
+    /// Where a floating IP or a forward leads it. The port is zero unless it is forwarded.
+    pub private: Option<SocketAddrV4>,
+}
+
+/// The first byte of the destination MAC, which no member's name has.
+const ADVICE: u8 = 0xfc;
+
+impl Advice {
+    /// The header of a frame that carries it. The VM's host knows the real MACs, and fills them in.
+    #[inline]
+    pub fn to_link(self, ether_type: EtherType) -> Ethernet {
+        let private = self.private.unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+        let ([high, low], [a, b, c, d]) = (private.port().to_be_bytes(), private.ip().octets());
+        let [x, y] = self.objection.map(Objection::to_trailer).unwrap_or_default();
+        let destination = Mac([ADVICE, self.objection.is_some().into(), 0, 0, x, y]);
+        Ethernet { destination, source: Mac([high, low, a, b, c, d]), ether_type }
+    }
+
+    /// Undoes [`Self::to_link`], for a frame from a gateway.
+    #[inline]
+    pub fn of(link: Ethernet) -> Self {
+        let (Mac([ADVICE, objects, _, _, x, y]), Mac([high, low, address @ ..])) =
+            (link.destination, link.source)
+        else {
+            return Self::default();
+        };
+        let private = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));
+        Self {
+            objection: (objects != 0).then(|| Objection::from_trailer([x, y])),
+            private: Some(private).filter(|it| !it.ip().is_unspecified()),
+        }
     }
 }

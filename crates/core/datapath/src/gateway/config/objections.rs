@@ -1,9 +1,11 @@
-//! A port's rules, applied to the outside's packets in case its host [is behind](crate::revocation).
+//! What the config says of the outside's packets for a port, in case its host [is behind](crate::revocation).
+
+use std::net::{IpAddr, SocketAddrV4};
 
 use meshgate_model::{Id, ObjectRef};
 use meshgate_wire::{
-    packet::Ip,
-    tunnel::{Header, Objection},
+    packet::{Ip, Transport},
+    tunnel::{Advice, Header, Objection},
 };
 
 use super::Config;
@@ -11,68 +13,93 @@ use crate::{
     gateway::claims::{ClaimKind, Endpoint},
     pipeline::{Firewall, can_open},
     revocation,
-    tables::RemoteEndpoint,
+    tables::{RemoteEndpoint, WayIn},
 };
 
 /// A gateway has no flows, and so judges every packet. It gives up on rules that name more address groups than this.
 const MAX_ADDRESS_GROUPS: usize = 16;
 
 impl Config {
-    /// Notes how far the host is that has sent a port's packet.
+    /// Notes how far the host is that has sent a port's packet, or a message about it.
     #[inline]
-    pub fn note_version(&mut self, header: &Header) {
+    pub fn note_version(&mut self, port: Id, header: &Header) {
         let tenant = self.tenants.get_mut(&header.tenant);
-        if let Some(port) = tenant.and_then(|it| it.ports.get_mut(&header.source.port))
+        if let Some(port) = tenant.and_then(|it| it.ports.get_mut(&port))
             && port.binding.is_some_and(|it| it.host.id == header.sender)
         {
             port.host_version = header.version;
         }
     }
 
-    /// To an IP packet for a port, or for a balancer's `member` there.
+    /// On an IP packet for a port, or for a balancer's `member` there. `None` if that port's host needs none.
     #[inline]
-    pub fn objection(&self, to: ObjectRef, member: Option<Id>, packet: &[u8]) -> Option<Objection> {
+    pub fn advice(&self, to: ObjectRef, member: Option<Id>, packet: &[u8]) -> Option<Advice> {
         let tenant = self.tenants.get(&to.tenant)?;
-        let (revoked, topology) = (tenant.revoked?, tenant.topology.as_ref()?);
-        let port = tenant.ports.get(&to.id).filter(|it| it.host_version < revoked)?;
+        let revoked = tenant.revoked.unwrap_or(tenant.version);
+        let port = tenant.ports.get(&to.id)?;
+        let topology = tenant.topology.as_ref();
+        let topology = topology.filter(|_| port.host_version < revoked.max(tenant.repointed))?;
         let packet = Ip::parse_bare(packet).ok()?;
         let (mut key, transport) = (packet.key(), packet.transport());
-        let (mut groups, mut has_plain_way) = (topology.groups_at(key.source), true);
+        let mut groups = topology.groups_at(key.source);
+        let mut needed = tenant.unjudged.last_for(to.id, revoked);
+        let (mut way, mut private, mut can_judge) = (WayIn::Plain, None, true);
+        let has_ports =
+            !matches!(transport, Transport::LaterFragment | Transport::IcmpError { .. });
         if let Some(member) = member {
             let service = self.service(to.tenant, key).ok()?;
+            let (balancer, vip) = (service.balancer, service.balancer.vip_like(key.source)?);
             key.destination_port = service.member(member)?.0.protocol_port;
-            if !service.balancer.keeps_source {
-                key.source = service.balancer.vip_like(key.source)?;
-                groups = self.groups(ObjectRef { id: service.balancer.port, ..to });
+            needed = needed.max(tenant.unjudged.last_for(balancer.port, revoked));
+            if let Some(via) = balancer.floating.filter(|it| it.public == key.destination) {
+                way = topology.way_in(via.router, vip);
+            }
+            if !balancer.keeps_source {
+                (key.source, groups) = (vip, self.groups(ObjectRef { id: balancer.port, ..to }));
             }
         } else if key.destination.is_ipv4()
+            && has_ports
             && let Some((claim, owner)) = self.claims.owner(Endpoint::destination(key))
         {
-            // Such rules see the VM's own port, which only its host knows.
-            if claim.kind == ClaimKind::Range && port.is_stateless {
-                return None;
-            }
-            let forwarded = self.forwarded_port(owner, claim, key.destination_port);
-            key.destination_port = forwarded.unwrap_or(key.destination_port);
+            needed = needed.max(tenant.unjudged.last_for(owner.id, revoked));
             let owner = self.port(owner)?;
-            has_plain_way = claim.kind == ClaimKind::Range
-                || owner
-                    .routers_with(claim.address)
-                    .all(|router| owner.addresses().all(|it| !topology.is_diverted(router, it)));
+            let forward = owner.forward(claim, key.destination_port);
+            let floating = || owner.vias().find(|it| it.public == claim.address);
+            if claim.kind == ClaimKind::Range {
+                // Such rules see the VM's own port, which only its host knows.
+                can_judge = !port.is_stateless;
+                if owner.addresses().all(|it| topology.way_in(claim.router, it) == WayIn::Down) {
+                    way = WayIn::Down;
+                }
+            } else if let Some(via) = forward.map(|it| &it.0.via).or_else(floating)
+                && let IpAddr::V4(address) = via.private
+            {
+                key.destination_port = forward.map_or(key.destination_port, |it| it.1);
+                private = Some(SocketAddrV4::new(address, forward.map_or(0, |it| it.1)));
+                way = topology.way_in(via.router, via.private);
+            }
         }
         let firewall = Firewall { rules: &tenant.rules, groups: port.groups.as_deref() };
         let named = tenant.rules.count_address_groups(firewall.groups.unwrap_or_default());
-        let unsure = || {
-            let length = packet.bytes().len() + Objection::TRAILER_BYTES;
-            let has_room = topology.mtu(port.network).is_some_and(|mtu| length <= mtu.into());
-            let since = if has_room { revoked } else { tenant.version };
-            can_open(key.protocol, transport).then(|| Objection::unsure(tenant.version, since))
-        };
-        if named > MAX_ADDRESS_GROUPS {
-            return unsure();
+        can_judge &= named <= MAX_ADDRESS_GROUPS;
+        // A middlebox has rules too.
+        if !can_judge || way == WayIn::Diverted {
+            needed = revoked;
         }
-        let from = RemoteEndpoint { address: key.source, groups };
-        revocation::objection((firewall, port.is_stateless), from, (&key, transport))
-            .or_else(|| (!has_plain_way).then(unsure)?)
+        let mtu = topology.mtu(port.network);
+        let refusal = || {
+            if way == WayIn::Down || mtu.is_none() {
+                return Some(Objection::Wholly);
+            }
+            let from = can_judge.then_some(RemoteEndpoint { address: key.source, groups })?;
+            revocation::objection((firewall, port.is_stateless), from, (&key, transport))
+        };
+        let doubt = || {
+            let has_room = member.is_none() || revocation::has_room(packet.bytes().len(), mtu);
+            let since = if has_room { needed } else { tenant.version };
+            (port.host_version < needed && can_open(key.protocol, transport))
+                .then(|| Objection::unsure(tenant.version, since))
+        };
+        Some(Advice { objection: refusal().or_else(doubt), private })
     }
 }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::{
     DropReason,
     pipeline::View,
-    tables::{Receiver, RemoteEndpoint, Service, Tenant},
+    tables::{PortEntry, Receiver, RemoteEndpoint, Service, Tenant},
 };
 
 /// Every guest sends some discovery traffic, so its cost grows with the square of their number.
@@ -35,7 +35,9 @@ pub enum Audience {
 pub struct Chosen<'a> {
     sets: SmallVec<[&'a BTreeSet<Receiver>; 4]>,
     single: Option<Receiver>,
-    sender: Id,
+    tenant: &'a Tenant,
+    sender: PortEntry<'a>,
+    /// With those that a private VLAN keeps apart from the sender.
     pub count: usize,
 }
 
@@ -52,7 +54,8 @@ impl Audience {
     pub fn choose(self, tenant: &Tenant, sender: Id) -> Result<Chosen<'_>, DropReason> {
         let from = tenant.ports.get(sender).ok_or(DropReason::NotHere)?;
         let all = || tenant.ports.receivers(from.network());
-        let mut chosen = Chosen { sets: SmallVec::new(), single: None, sender, count: 0 };
+        let mut chosen =
+            Chosen { sets: SmallVec::new(), single: None, tenant, sender: from, count: 0 };
         match self {
             Self::Port(id) => {
                 chosen.single =
@@ -116,8 +119,11 @@ impl Chosen<'_> {
     /// Sorted by host, and then by port.
     pub fn receivers(&self) -> Vec<Receiver> {
         let mut all = Vec::with_capacity(self.count);
-        all.extend(self.sets.iter().copied().flatten().filter(|it| it.port != self.sender));
+        all.extend(self.sets.iter().copied().flatten().filter(|it| it.port != self.sender.id()));
         all.extend(self.single);
+        if let Some(own) = self.sender.community() {
+            all.retain(|it| self.tenant.ports.get(it.port).is_some_and(|it| !it.is_apart(own)));
+        }
         // Each set is sorted already, and a stable sort merges such runs.
         all.sort();
         all

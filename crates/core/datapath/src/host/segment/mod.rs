@@ -133,7 +133,12 @@ pub fn audience_of(host: &HostView, request: &Request) -> Result<Option<Audience
         Traffic::FromServer { client: Some(mac) } => port_with(mac).unwrap_or(Audience::Unsecured),
         Traffic::FromServer { client: None } => Audience::All,
         Traffic::NotIp if is_secured => return Err(DropReason::Unsupported),
-        Traffic::NotIp => Audience::of_mac(view, link.destination),
+        Traffic::NotIp => match view.tenant.ports.owner_of_mac(view.port.network, link.destination)
+        {
+            // Its own host may have missed that.
+            Some(to) if to.has_port_security() => return Err(DropReason::IngressDenied),
+            _ => Audience::of_mac(view, link.destination),
+        },
         Traffic::LaterFragment(meta) => {
             let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
             first.ok_or(DropReason::OrphanFragment)?

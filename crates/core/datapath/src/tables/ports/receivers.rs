@@ -58,6 +58,11 @@ impl Index {
 }
 
 impl PortEntry<'_> {
+    /// Whether a private VLAN keeps it from a port of its network that is in `community`.
+    pub fn is_apart(self, community: &str) -> bool {
+        self.community().is_some_and(|own| own != community || own.is_empty())
+    }
+
     /// `None` unless it is bound and up.
     pub fn receiver(self) -> Option<Receiver> {
         (self.is_bound() && self.is_up()).then(|| Receiver { host: self.row.host, port: self.id() })

@@ -379,8 +379,9 @@ fn a_member_that_answers_only_every_third_check_does_not_come_back() {
 #[test]
 fn a_member_on_a_cut_off_host_serves_until_its_own_rule_goes() {
     let mut it = Monitored::new(2, []);
+    let other = it.site.world.vm(1, "10.0.1.9");
     it.site.world.cut(0, true);
-    it.site.world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
+    it.site.world.edit(|cloud| cloud.port(other).binding = None);
     it.wait(5_000);
     let Site { world, client, .. } = &mut it.site;
     let opened = |world: &mut World| {

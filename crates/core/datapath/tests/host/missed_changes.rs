@@ -1,0 +1,191 @@
+//! Whatever a change is, a host that has missed it delivers nothing that one which has it would refuse.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::{Floating, Forward, Id, Mac, Object, ObjectRef, Port, TenantId};
+
+use crate::{balancers::add_balancer, world::*};
+
+/// The server, on the first host, is a balancer's member, and has a floating IP and a forwarded port.
+struct Site {
+    world: World,
+    server: ObjectRef,
+    neighbour: ObjectRef,
+    client: ObjectRef,
+}
+
+type Change = fn(&mut Cloud, ObjectRef);
+
+impl Site {
+    fn new(is_secured: bool) -> Self {
+        let mut world = World::new();
+        let [server, neighbour, client] =
+            [(0, "10.0.1.6"), (1, "10.0.1.5"), (2, "10.0.2.5")].map(|it| world.vm(it.0, it.1));
+        world.edit(|cloud| {
+            let (_, _, pool) = add_balancer(cloud, "198.19.0.3", false);
+            let (address, port) = (cloud.address(server).into(), Some(server.id));
+            let member = meshgate_model::Member {
+                pool,
+                address,
+                port,
+                protocol_port: 8080,
+                ..Default::default()
+            };
+            cloud.add(0, Object::Member(member));
+            cloud.float(server, "198.19.0.1");
+            let via =
+                Floating { public: ip("198.19.0.2").into(), ..cloud.detail(server).floating[0] };
+            cloud.detail(server).forwards = Vec::from([6, 17].map(|protocol| Forward {
+                via,
+                protocol,
+                public_ports: (80, 80),
+                private_ports: (5000, 5000),
+            }));
+            let second = meshgate_model::FixedIp {
+                address: ip("10.0.1.66").into(),
+                ..cloud.port(server).fixed_ips[0]
+            };
+            cloud.port(server).fixed_ips.push(second);
+            cloud.port(neighbour).community = Some("web".into());
+            for vm in [server, neighbour] {
+                cloud.port(vm).port_security = is_secured;
+            }
+        });
+        Self { world, server, neighbour, client }
+    }
+
+    fn ways(&self) -> [(Party, &'static str); 6] {
+        [
+            (self.neighbour.into(), "10.0.1.6:7"),
+            (self.client.into(), "10.0.1.6:7"),
+            (self.client.into(), "10.0.0.100:80"),
+            (Party::Outside, "198.19.0.1:7"),
+            (Party::Outside, "198.19.0.2:80"),
+            (Party::Outside, "198.19.0.3:80"),
+        ]
+    }
+
+    /// What reaches the server after the change, and at which of its addresses and ports.
+    fn after(mut self, change: Change, is_cut: bool) -> BTreeSet<String> {
+        let (ways, server) = (self.ways(), self.server);
+        let world = &mut self.world;
+        let mut packets = Vec::new();
+        for (from, to) in ways {
+            for protocol in [TCP, UDP] {
+                let open = world.connect(from, to, protocol).unwrap();
+                packets.push((format!("open {protocol:?}"), from, open.request));
+            }
+            for (kind, length) in [(Kind::Udp, 9), (Kind::Udp, 1_372), (Kind::tcp("S", 1, 0), 0)] {
+                let call = world.packet(from, to, kind.clone()).with_data(vec![0; length]);
+                packets.push((format!("new {kind:?} of {length}"), from, call));
+            }
+        }
+        world.cut(0, is_cut);
+        world.edit(|cloud| change(cloud, server));
+        let mut came = BTreeSet::new();
+        for (name, from, packet) in packets {
+            world.forget_frames();
+            world.inject(from, &packet.bytes());
+            world.settle();
+            let frames = world.frames_at(server).filter(|it| it[12..14] == [8, 0]);
+            for at in frames.map(|it| Packet::parse([&it[14..]]).to) {
+                came.insert(format!("{name} from {} for {} at {at}", packet.from.ip(), packet.to));
+            }
+        }
+        let [own, other] = [self.neighbour, server].map(|it| world.mac(it));
+        let broadcast = udp_frame((own, Mac::BROADCAST), "10.0.1.5:1", "10.0.1.255:7", b"all");
+        let not_ip = |to: Mac| [&to.0[..], &own.0, &[0x88, 0xb5], &[0; 46]].concat();
+        for frame in [broadcast, not_ip(other), not_ip(Mac::BROADCAST)] {
+            if world.emit(self.neighbour, &frame).contains(&server) {
+                came.insert(format!("{:02x?}", &frame[..14]));
+            }
+        }
+        came
+    }
+}
+
+fn set_down(cloud: &mut Cloud, network: u64) {
+    let Some(Object::Network(it)) = cloud.objects(TenantId(1)).get_mut(&Id(100 + 2 * network))
+    else {
+        panic!()
+    };
+    it.up = false;
+}
+
+fn interface(cloud: &mut Cloud, network: u64) -> &mut Port {
+    let mut ports = cloud.objects(TenantId(1)).values_mut().filter_map(|it| match it {
+        Object::Port(port) => Some(port),
+        _ => None,
+    });
+    ports.find(|it| it.router.is_some() && it.network == Id(100 + 2 * network)).unwrap()
+}
+
+fn secure(cloud: &mut Cloud, vm: ObjectRef) {
+    (cloud.port(vm).port_security, cloud.port(vm).groups) = (true, Default::default());
+}
+
+#[test]
+fn a_host_that_has_missed_a_change_delivers_nothing_that_the_change_forbids() {
+    let changes: [(&str, Change); 15] = [
+        ("network down", |cloud, _| set_down(cloud, 1)),
+        ("VIP's network down", |cloud, _| set_down(cloud, 0)),
+        ("interface down", |cloud, _| interface(cloud, 1).up = false),
+        ("VIP's interface down", |cloud, _| interface(cloud, 0).up = false),
+        ("router down", |cloud, _| cloud.router(ROUTER).up = false),
+        ("port down", |cloud, vm| cloud.port(vm).up = false),
+        ("port unbound", |cloud, vm| cloud.port(vm).binding = None),
+        ("rule deleted", |cloud, _| cloud.delete(Cloud::INGRESS)),
+        ("no groups", secure),
+        ("isolated", |cloud, vm| cloud.port(vm).community = Some(String::new())),
+        ("address removed", |cloud, vm| {
+            let gone = cloud.port(vm).fixed_ips.remove(0).address;
+            cloud.detail(vm).forwards.clear();
+            cloud.detail(vm).floating[0].private = ip("10.0.1.66").into();
+            let objects = cloud.objects(vm.tenant);
+            objects.retain(|_, it| !matches!(it, Object::Member(it) if it.address == gone));
+        }),
+        ("floating IP repointed", |cloud, vm| {
+            cloud.detail(vm).floating[0].private = ip("10.0.1.66").into();
+        }),
+        ("forward to another port", |cloud, vm| {
+            cloud.detail(vm).forwards.iter_mut().for_each(|it| it.private_ports = (5001, 5001));
+        }),
+        ("forward to another address", |cloud, vm| {
+            let forwards = cloud.detail(vm).forwards.iter_mut();
+            forwards.for_each(|it| it.via.private = ip("10.0.1.66").into());
+        }),
+        ("forward deleted", |cloud, vm| cloud.detail(vm).forwards.clear()),
+    ];
+    let mut wrong = Vec::new();
+    for is_secured in [true, false] {
+        let before = Site::new(is_secured).after(|_, _| (), true);
+        assert_eq!(before.len(), if is_secured { 31 } else { 33 });
+        for (name, change) in changes {
+            let [current, stale] = [false, true].map(|it| Site::new(is_secured).after(change, it));
+            assert!(!is_secured || current != before, "{name} changes nothing");
+            wrong.extend(stale.difference(&current).map(|it| format!("{name} {is_secured}: {it}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn a_host_that_has_missed_a_kind_of_change_which_no_sender_judges_opens_no_flow() {
+    let came =
+        Site::new(true).after(|cloud, _| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"), true);
+    assert_eq!(came.iter().filter(|it| it.starts_with("open")).count(), 12);
+    // Between two hosts, a packet that fills the MTU has only its sender's verdict.
+    let is_doubted = |it: &&String| it.starts_with("new") && !it.contains("1372 from 10.");
+    assert_eq!(came.iter().find(is_doubted), None);
+}
+
+#[test]
+fn a_host_that_has_missed_only_other_ports_changes_delivers_everything() {
+    let others: Change = |cloud, _| {
+        let other = cloud.boot(0, 1, "10.0.1.9");
+        cloud.float(other, "198.19.0.9");
+        cloud.commit();
+        cloud.port(other).binding = None;
+    };
+    assert_eq!(Site::new(true).after(others, true), Site::new(true).after(|_, _| (), false));
+}
