@@ -1,22 +1,19 @@
 //! Keeps the answers to a floating IP's former VM from its next one.
 //!
-//! That VM's host refuses a stray TCP segment, but takes a stray datagram for a new call. So when a port loses a
-//! floating IP, each gateway tells the others which UDP flows it has seen that port open: its *orphans*. All drop those
-//! until they would have expired, or the next VM uses them itself. Nobody waits for anybody, so no fault delays a failover.
+//! That VM's host refuses a stray TCP segment, but takes a stray datagram for a new call. So the flows of datagrams that a port has
+//! opened become *orphans* when it loses the address. Gateways [gather](super::inquiries) them from each other's records, and
+//! drop their answers until they would have expired, or the next VM uses them itself.
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+    net::{Ipv4Addr, SocketAddrV4},
 };
 
 use meshgate_model::ObjectRef;
 use meshgate_schema::Schema;
-use meshgate_wire::{
-    packet::{Ip, Transport},
-    stream::Update,
-};
+use meshgate_wire::packet::{Ip, Transport};
 
-use super::{Gateway, GatewaySink, claims::ClaimKind, detours::DetourMessage};
+use super::{Gateway, GatewaySink, detours::DetourMessage, inquiries::Loss};
 use crate::{
     DropReason,
     conntrack::DATAGRAM_IDLE,
@@ -26,8 +23,6 @@ use crate::{
 /// Further ones are not dropped.
 const MAX_PER_ADDRESS: usize = 2_048;
 const MAX_ORPHANS: usize = 1 << 20;
-/// Keeps a message within a 1,500-byte underlay.
-const PER_MESSAGE: usize = 16;
 /// Between two sweeps, and between two words that one flow is taken over.
 const PAUSE: Millis = Millis(1_000);
 
@@ -35,14 +30,42 @@ const PAUSE: Millis = Millis(1_000);
 #[schema(skip_unknown)]
 pub(super) struct Orphan {
     #[schema(1)]
+    call: Call,
+    /// The only port that gets its answers.
+    #[schema(2)]
+    port: ObjectRef,
+    #[schema(3)]
+    lasts: Millis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(skip_unknown)]
+struct Call {
+    #[schema(1)]
     public: SocketAddrV4,
     #[schema(2)]
     remote: SocketAddrV4,
-    /// The only port that gets its answers.
     #[schema(3)]
-    port: ObjectRef,
-    #[schema(4)]
-    lasts: Millis,
+    protocol: u8,
+}
+
+impl Call {
+    /// The one that a datagram from a VM belongs to.
+    fn of(packet: Ip<&[u8]>) -> Option<Self> {
+        let key = packet.key().ipv4()?;
+        let call = Self {
+            public: SocketAddrV4::new(key.source, key.source_port),
+            remote: SocketAddrV4::new(key.destination, key.destination_port),
+            protocol: key.protocol,
+        };
+        (matches!(packet.transport(), Transport::Udp | Transport::Other) && call.has_caller())
+            .then_some(call)
+    }
+
+    /// Peers that both use one port, as VPNs do, or none, call whoever has the address.
+    fn has_caller(self) -> bool {
+        self.public.port() != self.remote.port()
+    }
 }
 
 #[derive(Debug)]
@@ -54,100 +77,76 @@ struct Entry {
 
 #[derive(Debug, Default)]
 pub(super) struct Orphans {
-    /// By public address, and then by public port and remote end.
-    flows: BTreeMap<Ipv4Addr, BTreeMap<(u16, SocketAddrV4), Entry>>,
+    /// By public address.
+    flows: BTreeMap<Ipv4Addr, BTreeMap<Call, Entry>>,
     count: usize,
     sweep_at: Time,
 }
 
 impl Orphans {
-    pub fn note(&mut self, orphans: &[Orphan], now: Time) {
+    /// For a flow that a port has just used.
+    pub fn note(&mut self, Orphan { call, port, lasts }: Orphan, now: Time) {
         if now >= self.sweep_at {
             self.sweep_at = now + PAUSE;
             self.flows.values_mut().for_each(|flows| flows.retain(|_, it| now < it.until));
             self.flows.retain(|_, flows| !flows.is_empty());
             self.count = self.flows.values().map(BTreeMap::len).sum();
         }
-        for &Orphan { public, remote, port, lasts } in orphans {
-            let (flows, key) =
-                (self.flows.entry(*public.ip()).or_default(), (public.port(), remote));
-            if flows.len() < MAX_PER_ADDRESS && self.count < MAX_ORPHANS || flows.contains_key(&key)
-            {
-                let entry = Entry { port, until: now + lasts.min(DATAGRAM_IDLE), told_at: now };
-                self.count += usize::from(flows.insert(key, entry).is_none());
+        let flows = self.flows.entry(*call.public.ip()).or_default();
+        if flows.len() < MAX_PER_ADDRESS && self.count < MAX_ORPHANS || flows.contains_key(&call) {
+            let entry = Entry { port, until: now + lasts.min(DATAGRAM_IDLE), told_at: now };
+            self.count += usize::from(flows.insert(call, entry).is_none());
+        }
+    }
+
+    /// For flows from a record, which another port may have taken over since.
+    pub fn add(&mut self, orphans: &[Orphan], now: Time) {
+        for &orphan in orphans {
+            let is_news = |it: &mut Entry| it.port == orphan.port && it.until < now + orphan.lasts;
+            if self.get(orphan.call, now).is_none_or(is_news) {
+                self.note(orphan, now);
             }
         }
     }
 
-    fn get(
-        &mut self,
-        (public, remote): (SocketAddrV4, SocketAddrV4),
-        now: Time,
-    ) -> Option<&mut Entry> {
-        self.flows
-            .get_mut(public.ip())?
-            .get_mut(&(public.port(), remote))
-            .filter(|it| now < it.until)
-    }
-
-    /// Refuses a packet from the outside that answers another port than `to`.
-    #[inline]
-    pub fn check(&mut self, to: ObjectRef, packet: Ip<&[u8]>, now: Time) -> Result<(), DropReason> {
-        let ends = self.ends_of(packet).map(|(from, to)| (to, from));
-        match ends.and_then(|it| self.get(it, now)) {
-            Some(entry) if entry.port != to => Err(DropReason::HoldDown),
-            _ => Ok(()),
-        }
-    }
-
-    /// The source and the destination of a packet that may be an orphan's.
-    #[inline]
-    fn ends_of(&self, packet: Ip<&[u8]>) -> Option<(SocketAddrV4, SocketAddrV4)> {
-        if self.flows.is_empty() || packet.transport() != Transport::Udp {
-            return None;
-        }
-        let key = packet.key().ipv4()?;
-        Some((
-            SocketAddrV4::new(key.source, key.source_port),
-            SocketAddrV4::new(key.destination, key.destination_port),
-        ))
+    fn get(&mut self, call: Call, now: Time) -> Option<&mut Entry> {
+        self.flows.get_mut(call.public.ip())?.get_mut(&call).filter(|it| now < it.until)
     }
 }
 
 impl Gateway {
-    fn floating_ips_of(&self, port: ObjectRef) -> impl Iterator<Item = IpAddr> {
-        let claims = self.config.port(port).into_iter().flat_map(|it| it.claims.iter());
-        claims.filter(|it| it.kind == ClaimKind::Floating).map(|it| it.address)
-    }
-
-    /// The floating IPs that an update may take from their ports.
-    pub(super) fn floating_ips_in(&self, update: &Update<'_>) -> Vec<(ObjectRef, IpAddr)> {
-        let ports = update.entries().map(|it| ObjectRef { tenant: update.tenant, id: it.id });
-        ports.flat_map(|port| self.floating_ips_of(port).map(move |it| (port, it))).collect()
-    }
-
-    /// Call it with those, once that update is applied.
-    pub(super) fn tell_orphans(
+    /// Refuses a packet from the outside that answers another port than `to`, or that may do so.
+    #[inline]
+    pub(super) fn check_orphans(
         &mut self,
-        held: Vec<(ObjectRef, IpAddr)>,
+        to: ObjectRef,
+        packet: Ip<&[u8]>,
         now: Time,
-        sink: &mut impl GatewaySink,
-    ) {
-        for (port, address) in held {
-            if self.floating_ips_of(port).all(|it| it != address) {
-                let calls = self.record.udp_calls(port, now).filter(|(it, _)| {
-                    // Peers that both use one port, as VPNs do, call whoever has the address.
-                    address == *it.public.ip() && it.public.port() != it.remote.port()
-                });
-                let orphans = calls.map(|(it, lasts)| Orphan {
-                    public: it.public,
-                    remote: it.remote,
-                    port,
-                    lasts,
-                });
-                self.spread(&Vec::from_iter(orphans.take(MAX_PER_ADDRESS)), now, sink);
-            }
+    ) -> Result<(), DropReason> {
+        if self.orphans.flows.is_empty() && self.inquiries.is_empty() {
+            return Ok(());
         }
+        let Some(back) = Call::of(packet) else { return Ok(()) };
+        let call = Call { public: back.remote, remote: back.public, ..back };
+        let is_refused = match self.orphans.get(call, now) {
+            Some(entry) => entry.port != to,
+            None => self.inquiries.holds(packet.destination(), now),
+        };
+        if is_refused { Err(DropReason::HoldDown) } else { Ok(()) }
+    }
+
+    /// Those that this gateway has on record. One that another port has taken over names that.
+    pub(super) fn orphans_of(&mut self, Loss { address, port }: Loss, now: Time) -> Vec<Orphan> {
+        let calls = self.record.calls(port, now).filter_map(|(key, lasts)| {
+            let call = Call { public: key.public, remote: key.remote, protocol: key.protocol };
+            let port = self.orphans.get(call, now).map_or(port, |it| it.port);
+            (address == *key.public.ip() && call.has_caller()).then_some(Orphan {
+                call,
+                port,
+                lasts,
+            })
+        });
+        calls.take(MAX_PER_ADDRESS).collect()
     }
 
     /// A port that may send this packet gets the answers to it. That is repeated while it sends, in case a gateway has missed it.
@@ -159,19 +158,14 @@ impl Gateway {
         now: Time,
         sink: &mut impl GatewaySink,
     ) {
-        if let Some(ends @ (public, remote)) = self.orphans.ends_of(packet)
-            && let Some(entry) = self.orphans.get(ends, now)
+        if !self.orphans.flows.is_empty()
+            && let Some(call) = Call::of(packet)
+            && let Some(entry) = self.orphans.get(call, now)
             && (entry.port != port || now >= entry.told_at + PAUSE)
         {
-            let lasts = entry.until - now;
-            self.spread(&[Orphan { public, remote, port, lasts }], now, sink);
-        }
-    }
-
-    fn spread(&mut self, orphans: &[Orphan], now: Time, sink: &mut impl GatewaySink) {
-        for flows in orphans.chunks(PER_MESSAGE) {
-            self.orphans.note(flows, now);
-            self.tell_gateways(&DetourMessage::Orphans { flows: flows.to_vec() }, sink);
+            let orphan = Orphan { call, port, lasts: entry.until - now };
+            self.orphans.note(orphan, now);
+            self.tell_gateways(&DetourMessage::Adopted(orphan), sink);
         }
     }
 }

@@ -85,6 +85,86 @@ fn a_floating_ips_next_vm_gets_new_calls_at_once_and_no_answer_to_the_former() {
     }
 }
 
+fn run_gateways(world: &mut World, millis: u64) {
+    for _ in 0..millis / 100 {
+        world.wait(100);
+        for it in world.gateways.iter_mut().filter(|it| !it.is_dead) {
+            it.gateway.on_timer(world.now, &mut it.outputs);
+        }
+        world.settle();
+    }
+}
+
+/// The first gateway has carried the calls, which have had no answer yet. The answers come by the second.
+#[test]
+fn a_gateway_that_has_missed_the_word_gives_a_floating_ips_next_vm_no_answer() {
+    type Fault = fn(&mut World);
+    let faults: [(Fault, Fault); 3] = [
+        (|world| world.gateways[0].is_cut = true, |_| {}),
+        (
+            |world| world.network = Box::new(|it| (usize::from(it.from.min(it.to) < HOSTS), false)),
+            |_| {},
+        ),
+        (|_| {}, |world| world.gateways[1].restart(world.now)),
+    ];
+    for (case, (before, after)) in faults.into_iter().enumerate() {
+        let mut world = World::new();
+        let (former, next) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        world.edit(|cloud| cloud.float(former, FLOATING));
+        world.gateways[1].is_dead = true;
+        world.connect(former, SERVER, TCP);
+        world.wait(200);
+        let calls = Vec::from_iter((0..40).map(|_| world.packet(former, SERVER, Kind::Udp)));
+        let calls = Vec::from_iter(calls.iter().map(|it| world.send(former, it).unwrap().1));
+        world.gateways[1].is_dead = false;
+        before(&mut world);
+        world.edit(|cloud| {
+            cloud.detail(former).floating.clear();
+            cloud.float(next, FLOATING);
+        });
+        after(&mut world);
+        let by_second = |world: &mut World, packet: &Packet| {
+            world.gateways[1].take_from_outside(&packet.bytes(), world.now);
+            world.arrival().is_some()
+        };
+        for _ in 0..4 {
+            assert!(calls.iter().all(|it| !by_second(&mut world, &it.reply(Kind::Udp))), "{case}");
+            run_gateways(&mut world, 200);
+            world.network = Box::new(|_| (1, false));
+        }
+        let call = world.packet(Party::Outside, "198.19.0.1:53", Kind::Udp);
+        assert!(by_second(&mut world, &call), "{case}");
+    }
+}
+
+/// A project's floating IP goes to its VM on another project's network by two writes.
+#[test]
+fn a_floating_ip_that_is_on_two_ports_for_a_moment_gives_neither_the_others_answers() {
+    for tenants in [[0, 1], [1, 0]] {
+        let mut world = World::new();
+        let vms @ [former, next] =
+            tenants.map(|it| world.edit(|cloud| cloud.boot(it, 0, "10.0.0.5")));
+        world.edit(|cloud| cloud.float(former, FLOATING));
+        let open = world.connect(former, SERVER, UDP).unwrap();
+        world.edit(|cloud| cloud.float(next, FLOATING));
+        assert!(world.send(Party::Outside, &open.response).is_none_or(|it| it.0 == former.into()));
+        for vm in vms {
+            let call = world.packet(vm, SERVER, Kind::Udp);
+            let answer = world.send(vm, &call).map(|it| it.1.reply(Kind::Udp));
+            let arrival = answer.and_then(|it| world.send(Party::Outside, &it));
+            assert!(arrival.is_none_or(|it| it.0 == vm.into()), "{tenants:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dead_gateway_delays_a_floating_ips_datagrams_by_half_a_second() {
+    let (mut world, ..) = calls_before_a_move(UDP, |world| world.gateways[1].is_dead = true);
+    assert!(world.connect(Party::Outside, "198.19.0.1:22", TCP).is_some());
+    world.wait(500);
+    assert!(world.connect(Party::Outside, "198.19.0.1:53", UDP).is_some());
+}
+
 #[test]
 fn a_floating_ips_next_vm_gets_no_answer_to_a_call_that_every_gateway_has_forgotten() {
     let (mut world, _, calls) = calls_before_a_move(UDP, |_| {});

@@ -99,3 +99,16 @@ fn a_peers_call_ends_with_its_rule_beside_the_vms_own() {
     world.edit(|cloud| cloud.delete(Cloud::INGRESS));
     assert_eq!(admitted(&mut world), [false, false, true, false]);
 }
+
+#[test]
+fn a_floating_ips_next_vm_gets_no_answer_to_the_formers_calls() {
+    let mut world = World::new();
+    let (former, next) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(former, FLOATING));
+    assert!(passes(&mut world, SCTP, (former.into(), "10.0.0.5"), PEER.1, [4000, 2905]));
+    world.edit(|cloud| {
+        cloud.detail(former).floating.clear();
+        cloud.float(next, FLOATING);
+    });
+    assert_eq!(admitted(&mut world), [true, true, false, true]);
+}

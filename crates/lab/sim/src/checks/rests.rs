@@ -2,7 +2,7 @@
 //! has been without that public port for a whole rest, and another tenant's only once its tenant has been without
 //! the address. It makes no difference how either came by it: by a grant, a restore, or a word after a restore.
 //!
-//! A floating IP that a tenant or a restore gives to another of its own VMs is the one exception.
+//! A floating IP that a tenant or a restore gives to another of its own VMs is the one exception, but for [answers](Rests::check_answer).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,7 +20,8 @@ use super::{
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{Connection, History, Party, Sent, Side, ipv6, paths},
+    scenario::{Scenario, ms},
+    workload::{Connection, History, Party, Protocol, Sent, Side, ipv6, paths},
 };
 
 /// The time for which the store has one VM on a claim, within one epoch.
@@ -110,6 +111,28 @@ impl Rests {
                 || self.has_rested(|it| end.is_held_in(it), connection.passed_at, now)
         };
         require!(is_lawful, "early-reply", "{vm:?} at {version} got {sent:?} of {connection:?}");
+        Ok(())
+    }
+
+    /// Without a fault, no gateway sends `vm` an answer to another VM's live flow of datagrams. It may have that flow too.
+    pub fn check_answer(
+        (vm, sent): (ObjectRef, Sent),
+        all: &[Connection],
+        (scenario, now): (&Scenario, Now),
+    ) -> Verdict {
+        let connection = &all[sent.connection];
+        let Some(end) = End::of(sent, connection).filter(|end| end.vm != vm) else { return Ok(()) };
+        let is_its_own = |it: &Connection| {
+            (it.client, it.from.port(), it.to) == (Some(vm), end.public.port(), connection.to)
+        };
+        let span = connection.opened_at.saturating_sub(ms(1_000))..now;
+        let is_orphan = (connection.protocol, sent.side) == (Protocol::Udp, Side::Server)
+            && end.public.port() != connection.to.port()
+            && now < connection.passed_at + ms(25_000)
+            && !all.iter().any(is_its_own)
+            && !scenario.faults.iter().any(|it| it.overlaps(&span));
+        let is_floating = end.has_own_port && !connection.is_ipv6();
+        require!(!(is_orphan && is_floating), "orphan", "{vm:?} got {sent:?} of {connection:?}");
         Ok(())
     }
 

@@ -196,7 +196,8 @@ impl World {
         }
         let vm = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let packet = (mark, sent, &self.guests.connections[sent.connection]);
-        let cloud = (&self.history, self.io.now);
+        let (cloud, run) = ((&self.history, self.io.now), (&self.scenario, self.io.now));
+        Rests::check_answer((vm, sent), &self.guests.connections, run)?;
         self.checks.rests.passed((vm, header.version), packet, cloud, &mut self.coverage)
     }
 

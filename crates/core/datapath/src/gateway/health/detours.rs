@@ -63,10 +63,11 @@ pub(in crate::gateway) enum DetourMessage {
         hosts: Vec<HostId>,
     },
     #[schema(3)]
-    Orphans {
-        #[schema(1)]
-        flows: Vec<crate::gateway::orphans::Orphan>,
-    },
+    Orphans(crate::gateway::inquiries::Page),
+    #[schema(20)]
+    AskOrphans(crate::gateway::inquiries::Loss),
+    #[schema(21)]
+    Adopted(crate::gateway::orphans::Orphan),
     /// The report of a host that misses some gateway.
     #[schema(4)]
     LimitUse {

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    gateway::{Gateway, GatewaySink},
+    gateway::{Gateway, GatewaySink, queues::millis},
 };
 
 impl Gateway {
@@ -126,9 +126,13 @@ impl Gateway {
             DetourMessage::Offer { hosts } => {
                 hosts.into_iter().for_each(|host| self.detours.take_offer(peer.id, host, now));
             }
-            DetourMessage::Orphans { flows } => {
-                self.orphans.note(&flows, crate::gateway::queues::millis(now))
+            DetourMessage::AskOrphans(loss) => {
+                for page in self.pages_of(loss, millis(now)) {
+                    self.send_sealed(peer, DetourMessage::header(), &page.encode(), sink)?;
+                }
             }
+            DetourMessage::Orphans(page) => self.hear_orphans(peer.id, &page, millis(now)),
+            DetourMessage::Adopted(orphan) => self.orphans.note(orphan, millis(now)),
             DetourMessage::LimitUse { tenant, host, report } => {
                 report.into_iter().for_each(|it| self.limits.overhear((tenant, host), it, now));
             }
