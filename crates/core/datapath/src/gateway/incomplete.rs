@@ -3,6 +3,8 @@
 //! Their receivers hold the rest, and would join it to the next datagram with that identification. A VM has
 //! few of those ([`identification`](super::identification)), so that next one is dropped. It is a cache: a
 //! gateway knows only of its own process's fragments.
+//!
+//! A fragment may also be lost further on. So a datagram whose receiver could not tell such a mix always counts as incomplete.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +24,9 @@ const MAX_DATAGRAMS: usize = 65_536;
 /// Nor beyond one part in this many of a VM's identifications, or a second of overload would stop its
 /// fragments for a minute. That is only for a VM whose checksums can tell the receiver.
 const PARTS: usize = 16;
+
+/// ESP in UDP has no checksum, and checks its own integrity (RFC 3948).
+const IPSEC_PORT: u16 = 4_500;
 
 #[derive(Debug, Default)]
 pub(super) struct Incomplete {
@@ -47,6 +52,8 @@ struct Progress {
     bytes: usize,
     /// Known from its last fragment.
     length: Option<usize>,
+    /// Known from its first.
+    is_unverifiable: bool,
 }
 
 impl Incomplete {
@@ -60,7 +67,9 @@ impl Incomplete {
         let Some(fragment) = packet.fragment() else { return Ok(()) };
         self.sweep(now);
         let (sender, key) = (self.senders.entry(port).or_default(), Datagram::of(&packet.meta()));
-        if packet.transport() == Transport::Udp && packet.payload().get(6..8) == Some(&[0; 2]) {
+        let is_unchecked =
+            packet.transport() == Transport::Udp && packet.payload().get(6..8) == Some(&[0; 2]);
+        if is_unchecked {
             sender.unchecked_until = now + REASSEMBLY_TIME;
         }
         let held = sender.datagrams.get(&key);
@@ -75,12 +84,15 @@ impl Incomplete {
             }
             (self.len, *tenant_len) = (self.len + 1, *tenant_len + 1);
         }
-        let new = Progress { own, last_at: now, bytes: 0, length: None };
+        let new = Progress { own, last_at: now, bytes: 0, length: None, is_unverifiable: false };
         let (progress, bytes) =
             (sender.datagrams.entry(key).or_insert(new), packet.payload().len());
         (progress.last_at, progress.bytes) = (now, progress.bytes + bytes);
         progress.length = progress.length.or((!fragment.more).then_some(fragment.offset + bytes));
-        if progress.length == Some(progress.bytes) {
+        let tuple = packet.meta().key;
+        let ports = [tuple.source_port, tuple.destination_port];
+        progress.is_unverifiable |= is_unchecked && !ports.contains(&IPSEC_PORT);
+        if progress.length == Some(progress.bytes) && !progress.is_unverifiable {
             sender.datagrams.remove(&key);
             (self.len, *tenant_len) = (self.len - 1, *tenant_len - 1);
         }
