@@ -24,4 +24,4 @@ The third did so for a flow through source NAT whose socket has since got a publ
   A host that does see the drops could shut that socket out for as long as it sends. That was not built: a socket that is opened during the wait looks the same, so a VPN or a time server on a fixed port would never work again, against rows 17 and 78.
   Expected to fail: `a_stream_that_every_node_has_lost_gets_no_second_translation`.
 - A flow that was never answered, or that uses a forwarded port, has no copy. A guest whose boot was never reported resumes nothing early, since it is told of other lives' flows too.
-  Beside a dead gateway all these, and a socket that has since got a public end, still wait and then get a second translation.
+  Beside a dead gateway all these, and a socket that has since got a public end, still wait. Those that a living gateway reports then [keep their ports](BB2-quiet-stream.md#bb2b-and-bb2c).

@@ -62,6 +62,7 @@ impl Port {
     /// Leaves what every host of its tenant is sent.
     pub fn strip_detail(&mut self) {
         (self.guest, self.rebound) = (self.project().guest(), self.rebound_in_place());
+        self.stayed = self.stayed_since();
         self.detail = self.lent_addresses().map(|it| {
             let (floating, forwards) = (it.floating.clone(), it.forwards.clone());
             PortDetail { floating, forwards, ..PortDetail::default() }.into()

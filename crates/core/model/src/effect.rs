@@ -38,6 +38,7 @@ impl Effect {
                     binding: new.binding,
                     prepared: new.prepared,
                     rebound: new.rebound,
+                    stayed: new.stayed,
                     detail: new.detail.clone(),
                     ..old.clone()
                 } != *new
@@ -119,6 +120,7 @@ impl Object {
                     // Generations and claims cover these.
                     prepared: _,
                     rebound: _,
+                    stayed: _,
                     detail: _,
                     claims: _,
                     unknown: _,

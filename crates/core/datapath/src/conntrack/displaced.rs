@@ -58,6 +58,19 @@ impl Flow {
         self.protocol() == protocol::TCP && self.proto == ProtoState::default()
     }
 
+    /// Whether a gateway has reported it, and a silent one may know of a later flow for its socket. It passes nothing until its
+    /// table is whole. By then that one has expired, and this is the only translation that the peer may still know.
+    #[inline]
+    pub fn is_doubted(&self) -> bool {
+        self.proto.has(flag::DOUBTED) && self.protocol() != protocol::TCP
+    }
+
+    #[must_use]
+    pub fn doubted(mut self) -> Self {
+        self.proto.bits |= flag::DOUBTED;
+        self
+    }
+
     /// Whether it only stands in for `other`, which an earlier table or a later report has brought.
     pub(super) fn yields_to(&self, other: &Self) -> bool {
         let holds_its_port = self.is_reservation()
@@ -65,6 +78,7 @@ impl Flow {
             && other.is_from_last_life()
             && !other.is_reservation();
         holds_its_port
+            || self.is_doubted() && !other.is_doubted()
             || self.is_recalled() && (!other.is_recalled() || other.changed > self.changed)
     }
 

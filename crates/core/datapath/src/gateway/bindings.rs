@@ -67,6 +67,11 @@ impl CurrentBindings {
         self.first < generation && generation < self.last
     }
 
+    /// The present generation, if it has stayed on its host since that one.
+    pub fn stay_since(&self, generation: Generation) -> Option<Generation> {
+        (self.first..self.last).contains(&generation).then_some(self.last)
+    }
+
     pub fn excludes(&self, generation: Generation, now: Time) -> bool {
         let (earlier, until) = self.grace;
         generation < if now < until { earlier } else { self.first }

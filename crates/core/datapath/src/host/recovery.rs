@@ -166,7 +166,15 @@ pub fn after(
         return Some(verdict);
     }
     let refusal = match source {
-        _ if !local.may_use(flow) => DropReason::Unconfirmed,
+        _ if !local.may_use(flow) => {
+            if let (Source::Guest(_), CtState::Established(found)) = (source, ct_state)
+                && flow.is_doubted()
+                && speaks_for_table(local, source)
+            {
+                effects.push(SideEffect::RenewFlow(found.slot));
+            }
+            DropReason::Unconfirmed
+        }
         Source::Peer(header) => {
             return renewal::request(
                 host,

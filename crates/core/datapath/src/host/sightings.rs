@@ -66,7 +66,8 @@ pub fn review(
     before: Option<Generation>,
 ) -> Option<Generation> {
     let switchover = host.switchover(local)?;
-    let has_arrived = switchover.unrecorded().is_some() && local.phase() == Phase::Active;
+    // Also while the old host is silent. Only the activation then ends the guest's wait.
+    let has_arrived = switchover.unrecorded().is_some() && !matches!(local.phase(), Phase::Away(_));
     let pending = switchover.pending()?.generation;
     if before.is_some() && before == may_have_been_frozen(host, local) {
         return before;

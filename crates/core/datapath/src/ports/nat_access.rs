@@ -38,7 +38,8 @@ impl LocalPort {
         let is_usable = |table: &NatTable| {
             let awaits_term = table.past.term.is_none() && flow.is_recalled();
             flow.protocol() == protocol::TCP && !table.doubts(flow) && !awaits_term
-                || self.datagrams(table) >= Coverage::Partial
+                || self.datagrams(table)
+                    >= if flow.is_doubted() { Coverage::Whole } else { Coverage::Partial }
         };
         match flow.belongs_to_run() {
             true => self.serving().is_some_and(is_usable),

@@ -138,7 +138,7 @@ impl Queries {
         self.reported.drain(..).filter(|it| it.0.is_young()).map(as_reported).collect()
     }
 
-    /// The reported flows that no report contradicts, and that no missing one can. Empty if there is no news.
+    /// The reported flows that are [the latest](Translation::is_latest), and that no report contradicts. Empty if there is no news.
     pub fn latest_flows(&mut self, port_index: PortIndex) -> Vec<Flow> {
         match mem::take(&mut self.has_news) {
             true => self.latest_beside(|_| true, port_index),
@@ -146,16 +146,12 @@ impl Queries {
         }
     }
 
-    /// Those that no missing report can contradict, and that no such rival does.
+    /// The same, but only such a rival contradicts them.
     pub fn latest_beside(
         &self,
         is_rival: fn(&Translation) -> bool,
         port_index: PortIndex,
     ) -> Vec<Flow> {
-        // A guest without a life's name is told of other lives' flows too.
-        if !self.asker.life.is_known() {
-            return Vec::new();
-        }
         let mut disputed = DisputedTuples::default();
         disputed.sort_out(flows_of(self.reported.iter().filter(|it| is_rival(&it.0)), port_index));
         let mut latest = flows_of(self.reported.iter().filter(|it| it.0.is_latest()), port_index);

@@ -218,3 +218,27 @@ fn a_gateway_that_returns_with_an_expired_flow_does_not_end_its_sockets_stream()
     world.wait(3_000);
     assert_eq!(world.send(vm, &request), Some(live));
 }
+
+/// One report cannot show that the flow is its socket's latest, so it waits for the dead gateway.
+#[test]
+fn a_stream_that_has_waited_out_a_dead_gateway_goes_on_from_its_reported_port() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let [stream, silent, called] = [(); 3].map(|()| world.connect(vm, SERVER, UDP).unwrap());
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    world.gateways[1].is_dead = true;
+    world.restart(0, Disk::Blank);
+    keep_sending(&mut world, vm);
+    // That may be the socket's later flow, which only the dead gateway has seen.
+    let mut call = called.response.clone();
+    call.to = std::net::SocketAddrV4::new(ip("198.19.0.1"), called.request.from.port());
+    assert!(world.send(Party::Outside, &call).is_some());
+    assert_eq!(world.send(vm, &called.request).unwrap().1.from, call.to);
+    for _ in 0..185 {
+        assert!(world.is_dead(&stream));
+        world.wait(1_000);
+    }
+    world.wait(LONGEST_WAIT - 185_000);
+    keep_sending(&mut world, vm);
+    assert!(world.works(&stream) && !world.server_speaks(&silent));
+}

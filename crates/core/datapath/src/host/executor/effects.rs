@@ -5,7 +5,7 @@ use meshgate_model::{ObjectRef, Version};
 use super::Executor;
 use crate::host::{
     addresses::{AddressEvent, Review},
-    commit::cut_flow,
+    commit::{cut_flow, renew_flow},
     gateways::Expectation,
     queue::{Entry, Origin, Wait},
     renewal, sightings,
@@ -78,6 +78,7 @@ impl Executor {
             }
             SideEffect::Crowded(tenant) => self.renewals.note_crowded(tenant),
             SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
+            SideEffect::RenewFlow(slot) => renew_flow(&mut self.flows, slot, *now),
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
             SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
             SideEffect::ToProxy(Reply { port, frame }) => {
