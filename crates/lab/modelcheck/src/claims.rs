@@ -32,6 +32,8 @@ pub enum Clause {
     Stamp,
     /// A member that may have lost the flow does not say no.
     Unsure,
+    /// And is passed over only if it is out, or by a holder that has not been.
+    WasUp,
     /// A silent member is passed over only if it is out.
     Out,
     /// And once its noted lease has ended.
@@ -173,7 +175,7 @@ impl World {
             self.faults_of(at, setup, step);
             let Member { flow, claim, .. } = self.members[at];
             if flow > self.ended || flow > 0 && !setup.has(Clause::Lease) {
-                step(Step::Deliver(at), &|w| w.deliver(at, true));
+                step(Step::Deliver(at), &|w| w.deliver(at));
             }
             match claim {
                 Some(claim) => self.steps_of_claim((at, claim), setup, step),
@@ -255,7 +257,9 @@ impl World {
                     }
                     false
                 }
-                Answer::Unsure => other.is_out || me.flow > 0,
+                Answer::Unsure => {
+                    other.is_out || me.flow > 0 && !(me.was_out && setup.has(Clause::WasUp))
+                }
                 _ if me.flow > 0 && !me.was_out => true,
                 _ => {
                     let last = other.claim.map_or(other.flow, |it| it.stamp);
@@ -282,7 +286,7 @@ impl World {
             step(Step::Win(at), &|w| {
                 let it = &mut w.members[at];
                 (it.flow, it.claim, it.was_out) = (claim.stamp, None, it.is_out);
-                w.deliver(at, me.flow > 0);
+                w.deliver(at);
             });
         }
     }
@@ -326,11 +330,8 @@ impl World {
         }
     }
 
-    /// A flow that its member's host has lost may go back to a member that `had` it still.
-    fn deliver(&mut self, at: usize, had: bool) {
-        self.is_wrong |= self.served.is_some_and(|(last, was_out)| {
-            last != at && !was_out && !(had && self.members[last].has_lost)
-        });
+    fn deliver(&mut self, at: usize) {
+        self.is_wrong |= self.served.is_some_and(|(last, was_out)| last != at && !was_out);
         self.served = Some((at, self.members[at].is_out));
     }
 }

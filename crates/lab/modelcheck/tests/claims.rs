@@ -17,7 +17,7 @@ fn no_flow_leaves_a_member_that_has_stayed_within_small_bounds() {
 #[test]
 fn each_clause_taken_away_gives_a_flow_another_member() {
     let asking = [Noted, AskNamed, SilentWitness, WholeWitness, HasStayed, MembersNote];
-    let judging = [Lease, Withdraw, LaterLease, Stamp, Unsure, Out, LeaseOver];
+    let judging = [Lease, Withdraw, LaterLease, Stamp, Unsure, WasUp, Out, LeaseOver];
     for clause in asking.into_iter().chain(judging) {
         let fails = |it| search(&Setup { without: Some(clause), ..it }).1.is_some();
         assert!(small().into_iter().any(fails), "{clause:?} is not needed");

@@ -38,6 +38,8 @@ pub struct Holding {
     pub leased_at: Time,
     /// Until then no other member can have taken the flow without asking.
     pub sure_until: Time,
+    /// No config since its last packet has had the member down or failed.
+    pub was_up: bool,
 }
 
 /// Another member's latest answer, while that leaves a doubt.
@@ -235,7 +237,7 @@ impl Claim {
                     // A witness that has yet to hear it has no note of it either.
                     None => (any_says(true) && !any_says(false), None),
                 },
-                Answer::Unsure => (has_left || self.holding.is_some(), None),
+                Answer::Unsure => (has_left || self.holding.is_some_and(|it| it.was_up), None),
                 Answer::Insists => (false, has_left.then_some(0)),
                 Answer::Holds(Held { stamp, age }) => {
                     let is_earlier = |it: Holding| now.saturating_sub(age) <= it.leased_at;

@@ -215,6 +215,13 @@ pub struct Evidence {
     pub held: Option<Held>,
 }
 
+impl Evidence {
+    /// Whether a "no" that has come with this answers a search, and is sure. That of release 0.3.0 has none.
+    pub fn is_final(evidence: Option<&Self>) -> bool {
+        evidence.is_none_or(|it| it.is_whole && it.nonce == 0)
+    }
+}
+
 impl Seek {
     /// For the flow of datagrams that comes from that port with that tuple.
     pub fn datagrams(asker: HostRef, member: Id, (client, tuple): (Id, FlowKey)) -> Self {

@@ -118,6 +118,13 @@ impl PoolTable {
         self.member(member).filter(|it| it.up && !self.is_out(member))?.port
     }
 
+    /// Whether a member that was once picked for this tuple may get it again unasked, although its flow may have ended.
+    pub fn may_reopen(&self, key: &FlowKey, id: Id) -> bool {
+        let persists = self.config.as_ref().is_some_and(|it| it.by_source);
+        self.member(id).is_some_and(|it| it.weight > 0 && !it.is_backup)
+            && (!persists || self.candidates(key).contains(&Some(id)))
+    }
+
     /// Whether a monitored member fails its checks, or its host is silent.
     pub fn is_out(&self, id: Id) -> bool {
         self.monitor().is_some()

@@ -4,17 +4,20 @@ use std::net::IpAddr;
 
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, hash_map::Entry};
-use meshgate_model::Id;
+use meshgate_model::{Id, Version};
 use meshgate_wire::packet::protocol;
 
 use super::{
-    Flow, FlowTable, Found, NatKind, PortIndex, State,
+    Flow, FlowTable, Found, NatKind, PortIndex, Side, State,
     live::{LiveCounts, add},
 };
 use crate::time::{Millis, Time};
 
 /// This and a [`Pick`] are kept in the word that TCP uses for sequence numbers.
 const HAS_LEASE: u32 = 1;
+
+/// In a client's flow, in the word that has a member's lease.
+const IS_TAKEN: u32 = 1;
 
 /// Why a client's flow of datagrams has its member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,15 @@ impl Flow {
         self
     }
 
+    /// The same flow of a member, which goes on only once its listener's limit has room.
+    #[must_use]
+    pub fn awaiting_room(mut self, now: Time) -> Self {
+        self.proto.set_cut(true);
+        // A cut connection is soon gone, and only a later version than its own restores it.
+        let changed = if self.may_be_restored() { now } else { self.changed };
+        Self { changed, seen: self.seen.max(changed), validated: Version::ZERO, ..self }
+    }
+
     pub fn pick(&self) -> Pick {
         let is_its =
             |it: &Pick| self.protocol() != protocol::TCP && self.proto.awaited == *it as u32;
@@ -72,8 +84,23 @@ impl Flow {
     pub fn with_pick(mut self, member: Id, pick: Pick) -> Self {
         if self.protocol() != protocol::TCP {
             self.proto.awaited = pick as u32;
+            if self.peer != member {
+                self.proto.expected = 0;
+            }
         }
         Self { peer: member, ..self }
+    }
+
+    /// Whether the member of a client's flow of datagrams has shown that it has opened that.
+    pub fn is_taken(&self) -> bool {
+        self.proto.has_answered(Side::Peer) || self.proto.expected == IS_TAKEN
+    }
+
+    /// The same flow, whose member's host has said so.
+    #[must_use]
+    pub fn taken(mut self) -> Self {
+        self.proto.expected = IS_TAKEN;
+        self
     }
 }
 
@@ -102,7 +129,7 @@ pub struct OpenConnections(HashMap<Served, (u32, LiveCounts), FixedState>);
 
 impl OpenConnections {
     pub fn get(&self, served: &Served, now: Time) -> u32 {
-        self.0.get(served).map_or(0, |it| it.1.at(now).flows)
+        self.0.get(served).map_or(0, |it| it.1.at_most(now))
     }
 
     /// As [`LiveCounts::count`].

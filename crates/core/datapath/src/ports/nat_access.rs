@@ -69,8 +69,12 @@ impl LocalPort {
     }
 
     /// Whether load balancers may have brought it live flows of datagrams that are lost, or still on an earlier host.
-    pub fn may_lack_balanced(&self, now: Time) -> bool {
-        let may_have_lost = now < self.knows_balanced_from() && !self.is_stopped();
+    pub fn may_lack_balanced(&self, now: Time, config_current_at: Time) -> bool {
+        // Only current config tells a stop from a move, which would keep lost flows alive.
+        let is_whole = |it: NatTable| it.past.is_complete && !it.past.has_forgotten;
+        let is_known =
+            self.ownership().table.is_none_or(is_whole) || config_current_at > self.stay_began();
+        let may_have_lost = now < self.knows_balanced_from() && !(is_known && self.is_stopped());
         (may_have_lost || !self.ownership().is_imported) && !self.has_stayed_long(now)
     }
 

@@ -168,6 +168,7 @@ fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> Refused {
     let (mut refused, lineage) = (Refused::Nothing, cx.ownership().lineage());
     for flow in flows {
         let flow = flow.with_lease_flipped(cx.host.now, cx.host.uptime);
+        let flow = if cx.is_uncounted(&flow) { flow.awaiting_room(cx.host.now) } else { flow };
         if let Err(reason) =
             cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, lineage, cx.host.now)
         {

@@ -28,9 +28,20 @@ const QUESTIONS_AT_ONCE: usize = 100_000;
 pub enum Entry {
     /// With a version of the config that has that member, if another agent has reported it.
     Known(Id, Version),
+    /// The same, and that member surely has its flow of datagrams until then.
+    Held(Id, Version, Time),
     /// Picked at that time for a flow of datagrams, which no member has claimed since.
     Picked(Id, Time),
     Sought(Search),
+}
+
+impl Entry {
+    pub fn member(self) -> Option<Id> {
+        match self {
+            Self::Known(id, _) | Self::Held(id, ..) | Self::Picked(id, _) => Some(id),
+            Self::Sought(_) => None,
+        }
+    }
 }
 
 /// How far a search has come.
@@ -101,6 +112,12 @@ impl Cache {
         }
         let was_known = own.young.insert(tuple, entry).or_else(|| own.old.remove(&tuple)).is_some();
         self.len += usize::from(!was_known);
+    }
+
+    pub fn remove(&mut self, tenant: TenantId, tuple: FlowKey) {
+        let own = self.tenants.get_mut(&(tenant, tuple.protocol));
+        let removed = own.and_then(|it| it.young.remove(&tuple).or_else(|| it.old.remove(&tuple)));
+        self.len -= usize::from(removed.is_some());
     }
 
     pub fn may_ask(&mut self, tenant: TenantId, now: Duration) -> bool {

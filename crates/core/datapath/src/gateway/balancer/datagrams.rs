@@ -16,6 +16,9 @@ use crate::{
     time::{Millis, Time},
 };
 
+/// No flow times out this soon after a datagram.
+const LEAST_LIFE: Millis = Millis(20_000);
+
 pub struct Datagrams {
     notes: Notes,
     /// Each with its pool.
@@ -90,6 +93,9 @@ impl Gateway {
         if evidence.notes.len() == 1 && (evidence.is_whole || !is_new) {
             self.hear_carried((tenant, tuple), (member, version), true, now);
         }
+        if !is_new {
+            self.hear_held((tenant, tuple), member, now);
+        }
         let (connection, evidence) = (seek.connection, Some(evidence.into()));
         Ok(Message::Sought { member, connection, is_here: false, evidence })
     }
@@ -102,21 +108,35 @@ impl Gateway {
         is_sure: bool,
         now: Time,
     ) {
-        if is_sure || !matches!(self.connections.get(tenant, tuple), Some(Entry::Known(..))) {
-            self.connections.set(tenant, tuple, Entry::Known(member, version), now);
+        let entry = match self.connections.get(tenant, tuple) {
+            Some(Entry::Known(..) | Entry::Held(..)) if !is_sure => return,
+            Some(Entry::Held(id, _, until)) if id == member => Entry::Held(id, version, until),
+            _ => Entry::Known(member, version),
+        };
+        self.connections.set(tenant, tuple, entry, now);
+    }
+
+    /// That member has this flow, and a datagram renews it.
+    fn hear_held(&mut self, (tenant, tuple): (TenantId, FlowKey), member: Id, now: Time) {
+        if let Some(Entry::Known(id, version) | Entry::Held(id, version, _)) =
+            self.connections.get(tenant, tuple)
+            && id == member
+        {
+            self.connections.set(tenant, tuple, Entry::Held(id, version, now + LEAST_LIFE), now);
         }
     }
 
-    /// Asks a pool's members for a flow, unless that has just been done. Returns whether answers are awaited.
+    /// Asks a pool's members for a flow, or `only` that one, unless that has just been done. Returns whether answers are awaited.
     pub(super) fn search_datagrams(
         &mut self,
         (pool, tuple): (ObjectRef, FlowKey),
+        only: Option<Id>,
         now: Time,
         sink: &mut impl GatewaySink,
     ) -> bool {
         let key = (pool.tenant, tuple);
         if let Some(table) = self.config.pool_mut(pool) {
-            self.datagrams.searches.begin(key, (table, pool.id), now);
+            self.datagrams.searches.begin(key, (table, pool.id), only, now);
         }
         self.ask_for_flow(key, now, sink).is_some()
     }
@@ -169,13 +189,20 @@ impl Gateway {
 
     pub(super) fn hear_of_datagrams(
         &mut self,
-        key: (TenantId, FlowKey),
+        key @ (tenant, tuple): (TenantId, FlowKey),
         (member, has_it): (Id, bool),
+        evidence: Option<&Evidence>,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
         if has_it {
             self.hear_carried(key, (member, Version::ZERO), false, millis(now));
+            self.hear_held(key, member, millis(now));
+        } else if Evidence::is_final(evidence)
+            && self.datagrams.searches.open(key).is_some()
+            && self.connections.get(tenant, tuple).and_then(Entry::member) == Some(member)
+        {
+            self.connections.remove(tenant, tuple);
         }
         self.datagrams.searches.hear(key, member, has_it);
         self.advance_search(key, now, sink);

@@ -108,9 +108,9 @@ impl Gateway {
             {
                 None
             }
-            Some(Entry::Known(id, _) | Entry::Picked(id, _)) if is_kept(id) => Some(id),
+            Some(it) if it.member().is_some_and(is_kept) => it.member(),
             // Its member has not gone, but has yet to come to this gateway's config.
-            Some(Entry::Known(id, version))
+            Some(Entry::Known(id, version) | Entry::Held(id, version, _))
                 if service.member(id).is_none() && self.config.keys(tenant)?.1 < version =>
             {
                 return Err(DropReason::NoMember);
@@ -126,7 +126,15 @@ impl Gateway {
                 }
                 Some(it) => matches!(it, Entry::Picked(_, at) if millis(now) >= at + CLAIM_WAIT),
             };
-        if may_be_held && self.search_datagrams((pool, tuple), millis(now), sink) {
+        let may_have_ended = |&id: &Id| match entry {
+            Some(Entry::Picked(..)) => false,
+            Some(Entry::Held(.., until)) if millis(now) < until => false,
+            _ => !is_tcp && can_open && !service.pool.may_reopen(&tuple, id),
+        };
+        let only = known.filter(may_have_ended);
+        if (may_be_held || only.is_some())
+            && self.search_datagrams((pool, tuple), only, millis(now), sink)
+        {
             let (queue, reason) = (&mut self.queues.sought, DropReason::NoMember);
             return defer_until(
                 queue,

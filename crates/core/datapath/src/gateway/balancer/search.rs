@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{Connection, Seek},
+    balancer::{Connection, Evidence, Seek},
     gateway::{
         Gateway, GatewaySink,
         forward::flow_of,
@@ -78,12 +78,19 @@ impl Gateway {
         &mut self,
         (tenant, connection): (TenantId, Connection),
         (member, is_there): (Id, bool),
+        evidence: Option<&Evidence>,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
         let tuple = connection.key();
         if tuple.protocol != protocol::TCP {
-            return self.hear_of_datagrams((tenant, tuple), (member, is_there), now, sink);
+            return self.hear_of_datagrams(
+                (tenant, tuple),
+                (member, is_there),
+                evidence,
+                now,
+                sink,
+            );
         }
         match self.connections.get(tenant, tuple) {
             Some(Entry::Sought(_)) if is_there => {

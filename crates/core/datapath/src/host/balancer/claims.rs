@@ -1,6 +1,6 @@
 //! A member's host passes a datagram only under a lease, which a [claim](crate::balancer::Claim) gives it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
@@ -36,9 +36,6 @@ const CLAIM_TIME: Millis = Millis(900);
 /// A member that has lost claims again no sooner.
 const LOSS_TIME: Millis = Millis(100);
 
-/// A claim whose answers all come from this host can end at once and begin again, so each millisecond has only so many.
-const CLAIMS_AT_ONCE: u8 = 8;
-
 /// Stands for the one witness of a VM's flow, which is whichever host has that VM.
 const CLIENTS_HOST: HostId = HostId(0);
 
@@ -59,16 +56,35 @@ pub(super) struct Attempt {
     ends_at: Time,
 }
 
+impl Attempt {
+    /// All answers may come from this host. So that time passes, no claim follows another of the same instant.
+    fn bars_next(&self, now: Time) -> bool {
+        match self.outcome {
+            // An edit or a move may have ended its lease since.
+            Some(Outcome::Won) => now == self.claim.began,
+            _ => now < self.ends_at,
+        }
+    }
+}
+
+/// The last write of a member before which it may have been down or out.
+#[derive(Clone, Copy, Debug)]
+struct Written {
+    at: Time,
+    version: Version,
+    /// The port on which it has served ever since.
+    serves: Option<Id>,
+}
+
 /// What a host knows of balanced datagrams, besides their flows. Its times are the machine's, which run through a pause.
 pub struct Claims {
     pub(super) attempts: BTreeMap<Key, Attempt>,
     pub(super) notes: Notes,
     /// Each with the client's port, and the flow that it would open.
     pub(super) searches: Searches<(ObjectRef, Flow)>,
-    /// When each member was last written, and in which version. It may have been down just before.
-    written: BTreeMap<ObjectRef, (Time, Version)>,
-    /// How often each claim has begun in that millisecond.
-    begun: (Time, BTreeMap<Key, u8>),
+    /// Those for this host itself, while it deals with one.
+    pub(super) messages: Option<VecDeque<(ObjectRef, Message)>>,
+    written: BTreeMap<ObjectRef, Written>,
     silent: BTreeSet<HostId>,
     allowance: Allowance,
     /// It begins once the packet in hand waits or is stored, since all its answers may come from this host.
@@ -79,21 +95,9 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(seed: u64) -> Self {
-        let (attempts, searches, written, begun, silent, allowance, next) = Default::default();
+        let (attempts, searches, messages, written, silent, allowance, next) = Default::default();
         let (notes, due) = (Notes::new(seed), Time::NEVER);
-        Self { attempts, notes, searches, written, begun, silent, allowance, next, due }
-    }
-
-    fn may_begin(&mut self, key: Key, now: Time) -> bool {
-        if self.attempts.get(&key).is_some_and(|it| now < it.ends_at) {
-            return false;
-        }
-        if self.begun.0 != now {
-            self.begun = (now, BTreeMap::new());
-        }
-        let count = self.begun.1.entry(key).or_default();
-        *count = count.saturating_add(1);
-        *count <= CLAIMS_AT_ONCE
+        Self { attempts, notes, searches, messages, written, silent, allowance, next, due }
     }
 }
 
@@ -139,7 +143,7 @@ impl HostView<'_> {
         let written = self.claims.written.get(&ObjectRef { id: member, ..local.id() });
         let is_valid = age < LEASE
             && age <= self.now.since(local.stay_began())
-            && written.is_none_or(|it| age <= self.uptime().since(it.0));
+            && written.is_none_or(|it| age <= self.uptime().since(it.at));
         is_valid.then_some(age)
     }
 
@@ -164,7 +168,12 @@ impl HostView<'_> {
 
 impl Executor {
     /// Follows the objects that an update has written or deleted.
-    pub(super) fn note_written(&mut self, tenant: TenantId, written: &[Id]) -> Option<()> {
+    pub(super) fn note_written(
+        &mut self,
+        tenant: TenantId,
+        written: &[Id],
+        is_one_commit: bool,
+    ) -> Option<()> {
         let now = self.uptime(self.now);
         let config = self.config.tenants.get_mut(&tenant)?;
         let Some(balancers) = config.balancers.as_mut() else {
@@ -174,12 +183,12 @@ impl Executor {
         };
         balancers.edited_at.get_or_insert(config.version);
         for &id in written {
-            match balancers.member(id) {
-                Some(_) => {
-                    self.claims.written.insert(ObjectRef { tenant, id }, (now, config.version))
-                }
-                None => self.claims.written.remove(&ObjectRef { tenant, id }),
-            };
+            let last = self.claims.written.remove(&ObjectRef { tenant, id });
+            let Some(member) = balancers.member(id) else { continue };
+            let serves = member.port.filter(|_| member.up && member.is_healthy != Some(false));
+            let kept = last.filter(|it| is_one_commit && serves.is_some() && it.serves == serves);
+            let new = Written { at: now, version: config.version, serves };
+            self.claims.written.insert(ObjectRef { tenant, id }, kept.unwrap_or(new));
         }
         Some(())
     }
@@ -198,25 +207,23 @@ impl Executor {
         (key @ (tenant, _, member), client): (Key, Id),
         sink: &mut dyn Sink,
     ) -> Option<()> {
-        let now = self.uptime(self.now);
-        if !self.claims.may_begin(key, now) {
+        let (host, now) = (self.view(), self.uptime(self.now));
+        if self.claims.attempts.get(&key).is_some_and(|it| it.bars_next(now)) {
             return None;
         }
-        let host = self.view();
         let (local, pool) =
             (host.ports.find(port)?, host.pool_of(ObjectRef { tenant, id: member })?.1);
         let flow = host.held_flow(port, key, client).map(|it| it.flow);
         let holding = flow.map(|flow| {
             let leased_at = now.saturating_sub(host.age_of_hold(&flow));
             let written = self.claims.written.get(&ObjectRef { tenant, id: member });
-            let has_stayed =
-                pool.monitor().is_none() && written.is_none_or(|it| it.1 <= flow.validated);
+            let was_up = written.is_none_or(|it| it.version <= flow.validated);
             let sure_until = match host.age_of_lease(local, member, &flow) {
-                _ if has_stayed => Time::NEVER,
+                _ if was_up && pool.monitor().is_none() => Time::NEVER,
                 Some(_) => leased_at + LEASE,
                 None => Time::ZERO,
             };
-            Holding { leased_at, sure_until }
+            Holding { leased_at, sure_until, was_up }
         });
         let claim = Claim::new(member, holding, now);
         let (nonce, stamp) = (self.nonces.draw(), flow.map(|it| it.lease_stamp()));
@@ -298,7 +305,7 @@ impl Executor {
         let claim = &mut attempts.get_mut(&key).filter(|it| now < it.ends_at)?.claim;
         let version = config.version;
         let facts = Facts { pool, has_host, version, witnesses: &witnesses, silent, now };
-        let steps = claim.advance(&facts, || allowance.take(tenant, pool, now));
+        let steps = claim.advance(&facts, || allowance.take(tenant, pool.len(), now));
         if now >= claim.began + ASK_GAP {
             silent.extend(witnesses.iter().filter(|&&it| !claim.has_heard(it)));
         }
@@ -382,10 +389,11 @@ impl Executor {
         Some(())
     }
 
-    /// Gives up a claim for another member's. Its packets begin a new one, which sees that.
-    pub(super) fn withdraw_claim(&mut self, key: Key) {
-        if let Some(it) = self.claims.attempts.remove(&key) {
-            self.queues.retry_key(wait_for(&key.1), it.port);
+    /// Gives up a claim for another member's. That is a loss: if it began anew, the two could end each other's for ever.
+    pub(super) fn withdraw_claim(&mut self, key: Key, rival: Id) {
+        let ends_at = self.uptime(self.now) + LOSS_TIME;
+        if let Some(it) = self.claims.attempts.get_mut(&key) {
+            (it.outcome, it.ends_at) = (Some(Outcome::LostTo(rival)), ends_at);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a host says of a flow of datagrams, for a member or for its client, and how it finds the member for a client.
 
+use std::collections::VecDeque;
+
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::packet::{FlowKey, protocol};
 
@@ -10,7 +12,7 @@ use super::{
 use crate::{
     DropReason, Sink,
     balancer::{ASK_GAP, Claiming, Evidence, Held, LEASE, Note, Outcome, PoolTable, Seek},
-    conntrack::{Flow, Pick},
+    conntrack::{Flow, Found, Pick},
     host::{
         executor::Executor,
         verdict::{SideEffect, Verdict},
@@ -41,6 +43,25 @@ pub fn check_pick(
     }
     effects
         .push(SideEffect::Balancer(Event::Afterwards(Event::Search(port, (*flow).into()).into())));
+    Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
+}
+
+/// Holds a VM's datagram for a member that would get no new flow, until its host has said whether it has this one.
+pub fn check_kept(
+    host: &HostView,
+    (port, pool): (ObjectRef, &PoolTable),
+    flow: &Flow,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    if flow.protocol() == protocol::TCP
+        || flow.is_taken()
+        || pool.may_reopen(&flow.original, flow.peer)
+        || host.claims.searches.is_over((port.tenant, flow.original))
+    {
+        return None;
+    }
+    effects
+        .push(SideEffect::Balancer(Event::Afterwards(Event::Verify(port, (*flow).into()).into())));
     Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
 }
 
@@ -75,10 +96,20 @@ impl Executor {
     }
 
     fn tell(&mut self, to: HostRef, port: ObjectRef, message: Message, sink: &mut dyn Sink) {
-        match Some(to.id) == self.config.id() {
-            true => _ = self.hear_of_datagrams((to.id, port), message, sink),
-            false => self.output.state_message(&self.config, to, port, &message, sink),
+        if Some(to.id) != self.config.id() {
+            return self.output.state_message(&self.config, to, port, &message, sink);
         }
+        // Each answer leads to further questions, and a pool may have thousands of members here.
+        if let Some(queue) = &mut self.claims.messages {
+            return queue.push_back((port, message));
+        }
+        self.claims.messages = Some([(port, message)].into());
+        while let Some((port, message)) =
+            self.claims.messages.as_mut().and_then(VecDeque::pop_front)
+        {
+            self.hear_of_datagrams((to.id, port), message, sink);
+        }
+        self.claims.messages = None;
     }
 
     pub(super) fn hear_of_datagrams(
@@ -95,8 +126,20 @@ impl Executor {
                 self.hear_evidence((from, (tenant, tuple, member)), answer, sink);
                 let (client, flow) = self.claims.searches.open(key)?;
                 self.claims.searches.hear(key, member, is_here);
+                let own = self.flows.find(flow.port_index, &tuple, self.now);
+                match (is_here, own.filter(|it| it.flow.peer == member)) {
+                    (true, Some(own)) if own.flow.pick() == Pick::Sure && flow.peer == member => {
+                        self.set_pick(client, own.flow.taken());
+                    }
+                    (true, _) => {
+                        _ = self.set_pick(client, flow.with_pick(member, Pick::Told).taken())
+                    }
+                    (false, Some(own)) if Evidence::is_final(evidence.as_deref()) => {
+                        self.forget_pick(client, own);
+                    }
+                    (false, _) => {}
+                }
                 if is_here {
-                    self.set_pick(client, flow.with_pick(member, Pick::Told));
                     self.queues.retry_key(wait_for(&tuple), client);
                 }
                 self.advance_search(key, sink)
@@ -116,6 +159,13 @@ impl Executor {
     fn set_pick(&mut self, client: ObjectRef, flow: Flow) -> Option<()> {
         self.view().active(client).filter(|it| it.index() == flow.port_index)?;
         self.flows.open_flow(&Flow { changed: self.now, seen: self.now, ..flow }, self.now).ok()
+    }
+
+    fn forget_pick(&mut self, client: ObjectRef, found: Found) -> Option<()> {
+        self.view().active(client).filter(|it| it.index() == found.flow.port_index)?;
+        self.note_pick(client, &found.flow);
+        self.flows.remove(found);
+        Some(())
     }
 
     /// A client's flow stands for a note of its member, which outlasts a restart and a move.
@@ -189,7 +239,8 @@ impl Executor {
     fn as_member(&mut self, port: ObjectRef, seek: &Seek) -> Option<(bool, Evidence)> {
         let (host, (client, tuple)) = (self.view(), seek.flow());
         let key = (port.tenant, tuple, seek.member);
-        let is_whole = !host.active(port)?.may_lack_balanced(self.now);
+        let is_whole =
+            !host.active(port)?.may_lack_balanced(self.now, host.config.freshness.current_at());
         let mut evidence = Evidence { is_whole, ..Evidence::default() };
         let is_running =
             |it: &Attempt| it.client == client && !matches!(it.outcome, Some(Outcome::LostTo(_)));
@@ -207,16 +258,22 @@ impl Executor {
                     return Some((true, evidence));
                 }
             }
-            (None, _) => return Some((false, evidence)),
+            (None, claim) => {
+                // Its first datagram may be about to open the flow.
+                let attempt = self.claims.attempts.get(&key).filter(|it| it.client == client);
+                evidence.is_whole &=
+                    claim.is_some() || attempt.is_none_or(|it| it.outcome.is_some());
+                return Some((false, evidence));
+            }
         }
-        self.withdraw_claim(key);
+        self.withdraw_claim(key, seek.claim.as_ref()?.member);
         Some((false, evidence))
     }
 
     pub(super) fn begin_search(
         &mut self,
-        port: ObjectRef,
-        flow: Flow,
+        (port, flow): (ObjectRef, Flow),
+        only: Option<Id>,
         sink: &mut dyn Sink,
     ) -> Option<()> {
         let (key, now) = ((port.tenant, flow.original), self.uptime(self.now));
@@ -226,7 +283,7 @@ impl Executor {
         }
         let balancers = self.config.tenant(port.tenant)?.balancers.as_ref()?;
         let pool = balancers.pool(balancers.member(flow.peer)?.pool)?;
-        self.claims.searches.begin(key, (pool, (port, flow)), now);
+        self.claims.searches.begin(key, (pool, (port, flow)), only, now);
         self.claims.due = self.claims.due.min(self.now + ASK_GAP);
         self.advance_search(key, sink)
     }

@@ -12,7 +12,7 @@ use std::{
 
 use meshgate_model::{Generation, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
-use super::{Event, bounds::Bounds, saved_bounds::SavedBounds};
+use super::{Event, bounds::Bounds, left_behind::LeftBehind, saved_bounds::SavedBounds};
 use crate::{
     DropReason, Host, PersistentMemory, Sink,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
@@ -57,8 +57,7 @@ struct Share {
     count_at: Time,
     recount_at: Option<Time>,
     has_counted: bool,
-    /// What the others say that it may have held on its last host, if that has yet to hand its flows over.
-    left_behind: Option<u32>,
+    left_behind: LeftBehind,
     ask_last_at: Time,
     bounds: Bounds,
     /// The members that the last count has passed over, and that have not answered since. The next does not wait for them.
@@ -78,6 +77,8 @@ struct Count {
     claim: u32,
     /// A connection has started it.
     is_awaited: bool,
+    /// Each question so far has asked what the member has left behind.
+    asks_about_itself: bool,
     /// The sums of the answers.
     open: u32,
     held: u32,
@@ -97,8 +98,8 @@ impl Limits {
     pub(super) fn forget(&mut self, listener: ObjectRef) {
         let own = (listener, Id(0))..=(listener, Id(u64::MAX));
         for (_, share) in self.shares.range_mut(own) {
-            let Share { generation, bounds, .. } = std::mem::take(share);
-            *share = Share { generation, bounds, ..Share::default() };
+            let Share { generation, bounds, left_behind, .. } = std::mem::take(share);
+            *share = Share { generation, bounds, left_behind, ..Share::default() };
         }
     }
 
@@ -138,17 +139,13 @@ impl Limits {
     }
 }
 
-/// Whether a port has gone on without the flows of its last host, which may still come.
-fn awaits_flows(local: &LocalPort) -> bool {
-    !local.ownership().is_imported && !local.table().is_some_and(|it| it.is_booted)
-}
-
 impl HostView<'_> {
     /// A member's open connections, with as many as may still come from its last host.
     fn connections_of(&self, holder @ (listener, member): Holder, service: Service) -> u32 {
-        let left_behind = self.listeners.limits.shares.get(&holder).and_then(|it| it.left_behind);
-        let awaited =
-            left_behind.filter(|_| self.holder(holder).is_some_and(|it| awaits_flows(it.1)));
+        let share = self.listeners.limits.shares.get(&holder).zip(self.holder(holder));
+        let awaited = share
+            .filter(|(share, (_, local))| share.generation == local.ownership().holds)
+            .map(|(share, (_, local))| share.left_behind.count(local));
         self.open_connections(listener.tenant, service, member).saturating_add(awaited.unwrap_or(0))
     }
 }
@@ -402,25 +399,31 @@ impl Executor {
         let (asker, tenant, now) = (self.config.fleet.me?, listener.tenant, self.now);
         loop {
             let config = self.config.tenant(tenant)?;
-            let service = config.balancers.as_ref()?.listener(listener.id)?;
-            let open = self.view().connections_of(holder, service);
-            let lacks_flows = self.view().holder(holder).is_some_and(|it| awaits_flows(it.1));
+            let (service, version) =
+                (config.balancers.as_ref()?.listener(listener.id)?, config.version);
+            let port = ObjectRef { tenant, id: service.member(from)?.1 };
+            let here = self.view().open_connections(tenant, service, from);
+            let local = self.ports.get_mut(self.ports.index_of(port)?)?;
             let share = self.listeners.limits.shares.get_mut(&holder)?;
+            let itself = share.left_behind.review(local, now).then_some(from);
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
             let other_after = |id| service.pool.members_after(id).find(is_awaited);
             let (mut due, nonce) = (count.call.poll(other_after, now), count.nonce);
             if !std::mem::replace(&mut count.has_asked_skipped, true) {
                 due.extend(count.skipped.iter().map(|&id| (id, ())));
+                count.asks_about_itself = true;
             }
+            count.asks_about_itself &= itself.is_some();
             let claim = Some(count.claim.max(share.allowed));
-            let itself = (lacks_flows && share.left_behind.is_none()).then_some(from);
             let unknown = Vec::from_iter(itself.into_iter().chain(share.unknown.iter().copied()));
             if count.call.is_over() {
-                if itself.is_some() {
-                    share.left_behind = Some(share.bounds.of(from).unwrap_or(0));
+                if itself.is_some() && count.asks_about_itself {
+                    let most = share.bounds.of(from).map(|it| it.saturating_sub(here));
+                    share.left_behind.set(most, local);
                 }
-                share.end_count((service, config.version), open, now);
+                let open = here.saturating_add(share.left_behind.count(local));
+                share.end_count((service, version), open, now);
                 share.bounds.save(&self.listeners.limits.saved, service.pool.members_after(Id(0)));
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
@@ -445,14 +448,14 @@ impl Executor {
                 if let Some((host, port)) = host.filter(|it| it.id != asker.id).zip(port) {
                     let message = Message::AskShare(question.into());
                     self.output.state_message(&self.config, host, port, &message, sink);
-                } else if let Some(answer) = self.held_share(tenant, question, Version::ZERO) {
+                } else if let Some(answer) = self.held_share(tenant, question, version) {
                     self.add_share(tenant, answer);
                 }
             }
         }
     }
 
-    /// The answer to a question from config of that `version`, unless the member's flows are on their way here.
+    /// The answer to a question from config of that `version`, unless this host cannot tell what the member holds.
     pub(super) fn held_share(
         &mut self,
         tenant: TenantId,
@@ -466,15 +469,20 @@ impl Executor {
         }
         let config = self.config.tenant(tenant)?;
         let Some((_, local)) = host.holder(holder) else {
+            let service = config.balancers.as_ref().and_then(|it| it.listener(question.listener));
+            let port = service.and_then(|it| it.member(question.to)).map(|it| it.1);
+            let is_elsewhere =
+                port.is_some_and(|id| host.location(ObjectRef { tenant, id }).is_some());
             self.listeners.limits.remove_share(holder, config.version);
-            return Some(HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
+            let has_none = !is_elsewhere && config.version >= version;
+            return has_none.then(|| HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
         };
         if local.phase() == Phase::Importing {
             return None;
         }
         let service = config.balancers.as_ref()?.listener(question.listener)?;
-        let open = host.connections_of(holder, service);
-        let lacks_flows = awaits_flows(local);
+        let here = host.open_connections(tenant, service, question.to);
+        let local = self.ports.get_mut(local.index())?;
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
         self.listeners.limits.load_share(holder, generation, (service, config.version));
@@ -501,9 +509,13 @@ impl Executor {
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
         }
-        if lacks_flows && share.left_behind.is_none() {
+        if share.left_behind.review(local, self.now) {
+            share.has_counted = false;
+            uncounted.insert(holder);
+            self.monitors.retry_at(tenant, self.now);
             return None;
         }
+        let open = here.saturating_add(share.left_behind.count(local));
         if question.reclaims {
             share.allowed = share.allowed.min(open);
             // Of two that want the last room, the older member gets it.

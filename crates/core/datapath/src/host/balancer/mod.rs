@@ -3,6 +3,7 @@
 mod bounds;
 mod claims;
 mod datagrams;
+mod left_behind;
 mod limits;
 mod monitors;
 mod probes;
@@ -18,6 +19,7 @@ pub use limits::{check as check_limit, check_return};
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
+    stream::{Update, UpdateKind},
     tunnel::Header,
 };
 pub use monitors::Monitors;
@@ -64,7 +66,9 @@ pub enum Event {
     Claim(ObjectRef, Box<(claims::Key, Id)>),
     /// This port's VM would open that flow of datagrams, which another member may have.
     Search(ObjectRef, Box<Flow>),
-    /// Either of those, once the packet in hand waits or is stored.
+    /// Or it has that flow, whose member may not.
+    Verify(ObjectRef, Box<Flow>),
+    /// Any of those, once the packet in hand waits or is stored.
     Afterwards(Box<Event>),
     /// This port's host picks again for that flow of datagrams.
     Replaces(ObjectRef, Box<Flow>),
@@ -88,6 +92,11 @@ pub fn check_lease(
     let balancers = tenant.balancers.as_ref()?;
     let id = balancers.member(flow.peer)?.pool;
     let pool = balancers.pool(id)?;
+    if let CtState::Established(_) = ct_state
+        && let Some(wait) = datagrams::check_kept(host, (port, pool), flow, effects)
+    {
+        return Some(wait);
+    }
     let is_new = matches!(ct_state, CtState::New(_));
     let must_wait = is_new && !pool.has_leases(&flow.original, flow.peer, host.now);
     if must_wait || pool.needs_poll(flow.peer, host.now) {
@@ -184,17 +193,20 @@ impl Host {
 
 impl Executor {
     /// Follows the objects that an update has written or deleted.
-    pub fn update_balancers(&mut self, tenant: TenantId, written: impl Iterator<Item = Id>) {
+    pub fn update_balancers(&mut self, update: &Update<'_>) {
+        let (tenant, written) = (update.tenant, update.entries().map(|entry| entry.id));
+        let is_one_commit =
+            matches!(update.kind, UpdateKind::Delta(base) if base.0 + 1 == update.version.0);
         let Some(balancers) = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref())
         else {
-            self.note_written(tenant, &[]);
+            self.note_written(tenant, &[], is_one_commit);
             return;
         };
         let written = Vec::from_iter(written);
         for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
             self.update_monitor(ObjectRef { tenant, id });
         }
-        self.note_written(tenant, &written);
+        self.note_written(tenant, &written, is_one_commit);
         written.into_iter().for_each(|id| _ = self.update_limits(ObjectRef { tenant, id }));
     }
 
@@ -210,7 +222,10 @@ impl Executor {
             }
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
             Event::Claim(port, flow) => _ = self.begin_claim(port, *flow, sink),
-            Event::Search(port, flow) => _ = self.begin_search(port, *flow, sink),
+            Event::Search(port, flow) => _ = self.begin_search((port, *flow), None, sink),
+            Event::Verify(port, flow) => {
+                _ = self.begin_search((port, *flow), Some(flow.peer), sink)
+            }
             Event::Afterwards(event) => self.claims.next = Some(*event),
             Event::Replaces(port, flow) => self.note_pick(port, &flow),
             Event::Datagrams(from, port, it) => _ = self.hear_of_datagrams((from, port), *it, sink),

@@ -177,6 +177,49 @@ fn datagrams_leave_a_member_that_fails_its_checks_and_do_not_return() {
     }
 }
 
+/// The third member keeps both claims waiting. The first has the lower id, and the second evicts it for being out.
+#[test]
+fn two_claims_that_each_outrank_the_other_do_not_take_turns_without_end() {
+    for home in [1, 0] {
+        let mut it = Monitored::new(3, []);
+        it.site.connect_all(5);
+        it.site.edit_member(1, |member| member.is_backup = true);
+        it.site.edit_member(2, |member| member.weight = 0);
+        let Site { world, members, client, .. } = &mut it.site;
+        let client = *client;
+        world.store_down = false;
+        world.move_to(members[1].1, home);
+        world.restart(2, Disk::Empty);
+        world.hosts[HOSTS - 1].kill();
+        world.move_to(client, home);
+        it.wait(2_000);
+        it.site.world.store_down = true;
+        it.closed.insert(0);
+        let datagram = it.site.world.packet(client, VIP, Kind::Udp);
+        for tick in 0..40 {
+            if tick == 30 {
+                assert_eq!(receivers(&mut it.site), []);
+                it.site.edit_member(2, |member| member.up = false);
+            }
+            it.site.world.inject(client, &datagram.bytes());
+            it.wait(100);
+        }
+        let got = receivers(&mut it.site);
+        assert!(got.len() >= 10 && got.iter().all(|&it| it == 1), "{got:?}");
+    }
+}
+
+#[test]
+fn an_edit_of_its_member_just_after_a_claim_loses_no_datagram() {
+    let mut site = Site::new(false, 1);
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.wait(3_000);
+    assert!(site.world.works(&flow));
+    site.wait(100);
+    site.edit_member(0, |it| it.weight = 2);
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+}
+
 #[test]
 fn datagrams_leave_a_monitored_member_whose_host_dies() {
     for (from, to) in Site::new(false, 0).callers() {
@@ -225,4 +268,77 @@ fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams() {
     meshgate_testkit::expect_failure("a-member-takes-no-udp-after-a-lost-table", || {
         assert!(flow.is_some())
     });
+}
+
+#[test]
+fn a_claim_and_a_search_can_ask_thousands_of_members_on_their_own_host() {
+    let mut site = Site::new(false, 1);
+    let (id, vm) = site.members[0];
+    site.world.edit(|cloud| {
+        let Object::Member(first) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
+        for number in 1..4_000 {
+            let (protocol_port, block) = (10_000 + number, number / u16::from(Member::BLOCK));
+            cloud.add(0, Object::Member(Member { protocol_port, block, ..first.clone() }));
+        }
+    });
+    (0..2).for_each(|it| restart_gateway(&mut site, it));
+    site.world.hosts[HOSTS - 1].kill();
+    site.world.move_to(site.client, 0);
+    site.wait(2_000);
+    for (from, to) in site.callers() {
+        assert_eq!(connect_slowly(&mut site, from, to).server, vm.into());
+    }
+}
+
+/// The second member's host loses its flows, and the gateways their notes.
+fn lose_second_table(site: &mut Site) {
+    site.world.restart(1, Disk::Empty);
+    site.world.send_rarp(site.members[1].1);
+    (0..2).for_each(|it| restart_gateway(site, it));
+    site.wait(3_000);
+}
+
+#[test]
+fn a_member_that_was_down_takes_no_flow_back_from_one_that_has_lost_its_table() {
+    let mut site = Site::new(true, 1);
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.add_member();
+    site.edit_member(0, |it| it.up = false);
+    site.world.network = Box::new(|it| (usize::from(it.to != 0), false));
+    (0..2).for_each(|it| restart_gateway(&mut site, it));
+    assert_eq!(receiver(&mut site, &flow), Some(site.members[1].1.into()));
+    site.world.network = Box::new(|_| (1, false));
+    site.edit_member(0, |it| it.up = true);
+    lose_second_table(&mut site);
+    assert_ne!(receiver(&mut site, &flow), Some(flow.server));
+}
+
+#[test]
+fn a_member_that_is_only_drained_keeps_its_flows_beside_a_dead_host_or_a_lost_table() {
+    for is_dead in [false, true] {
+        let mut site = Site::new(true, 1);
+        let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        site.add_member();
+        site.edit_member(0, |it| it.weight = 0);
+        site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        lose_second_table(&mut site);
+        if is_dead {
+            site.world.hosts[1].kill();
+        }
+        assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+    }
+}
+
+#[test]
+fn a_stale_host_that_has_lost_a_members_flows_does_not_take_its_move_for_a_stop() {
+    let mut site = site_with_a_drained_member();
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    lose_second_table(&mut site);
+    (0..2).for_each(|host| site.world.cut(host, true));
+    site.world.network = Box::new(|it| (usize::from(it.from != 2), false));
+    site.world.move_to(site.members[1].1, 2);
+    site.wait(3_000);
+    site.world.hosts[1].hypervisor.end(site.members[1].1);
+    assert_ne!(receiver(&mut site, &flow), Some(site.members[0].1.into()));
 }

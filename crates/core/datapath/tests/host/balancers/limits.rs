@@ -6,7 +6,7 @@ use rand::{prelude::*, rngs::StdRng};
 use super::*;
 
 impl Site {
-    fn limit(&mut self, limit: Option<u32>) {
+    pub(super) fn limit(&mut self, limit: Option<u32>) {
         for id in self.listeners {
             self.edit(id, |it| {
                 if let Object::Listener(it) = it {
@@ -82,6 +82,19 @@ fn a_connection_that_closes_or_times_out_makes_room_at_any_member() {
 }
 
 #[test]
+fn a_connection_keeps_its_place_for_as_long_as_it_can_go_on() {
+    for idle in (30_000..33_000).step_by(50) {
+        let mut site = Site::new(false, 1);
+        site.limit(Some(1));
+        let [first, second] = [(); 2].map(|()| site.world.packet(site.client, VIP, Kind::Udp));
+        site.world.send(site.client, &first).unwrap();
+        site.world.wait(idle);
+        let passed = [second, first].map(|it| site.world.send(site.client, &it).is_some());
+        assert_ne!(passed, [true; 2], "after {idle} ms");
+    }
+}
+
+#[test]
 fn far_below_the_limit_members_ask_each_other_only_once() {
     let mut site = Site::new(false, 3);
     site.limit(Some(10_000));
@@ -90,13 +103,18 @@ fn far_below_the_limit_members_ask_each_other_only_once() {
     assert_eq!((site.syns(200), site.world.count("state_messages_sent")), (400, before));
 }
 
-/// The first member has 16 connections and a dead host, and the others get the new ones.
-fn with_dead_host(members: usize, limit: u32) -> Site {
+/// The first member has 16 connections, and the others get the new ones.
+fn with_busy_member(members: usize, limit: u32) -> Site {
     let mut site = Site::new(false, members);
     site.limit(Some(limit));
     (1..members).for_each(|at| site.edit_member(at, |it| it.weight = 0));
     assert_eq!(site.syns(8), 16);
     (0..members).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site
+}
+
+fn with_dead_host(members: usize, limit: u32) -> Site {
+    let mut site = with_busy_member(members, limit);
     site.world.hosts[0].kill();
     site
 }
@@ -193,6 +211,70 @@ fn a_member_keeps_room_for_the_connections_that_its_old_host_has_yet_to_hand_ove
     site.world.restart(0, Disk::Kept);
     site.wait(5_000);
     assert_eq!(admitted + site.syns(10), 4);
+}
+
+#[test]
+fn neither_host_of_a_move_that_has_yet_to_happen_says_that_its_member_holds_nothing() {
+    let mut site = with_busy_member(2, 20);
+    let vm = site.members[0].1;
+    site.world.cut(2, true);
+    site.world.edit(|cloud| cloud.bind(vm, 2));
+    let admitted = site.syns(10);
+    assert!(admitted <= 4, "{admitted}");
+    site.world.cut(2, false);
+    site.world.send_rarp(vm);
+    assert_eq!(admitted + site.syns(10), 4);
+}
+
+#[test]
+fn a_member_keeps_room_for_what_an_earlier_host_than_its_last_has_yet_to_hand_over() {
+    let mut site = with_dead_host(2, 20);
+    let mut admitted = 0;
+    for host in [2, 3] {
+        site.world.move_to(site.members[0].1, host);
+        site.wait(1_000);
+        admitted += site.syns(10);
+    }
+    assert!(admitted <= 4, "{admitted}");
+}
+
+#[test]
+fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(6));
+    let open = |site: &mut Site, count| {
+        Vec::from_iter((0..count).map(|_| site.world.connect(site.client, VIP, TCP).unwrap()))
+    };
+    let old = open(&mut site, 5);
+    site.world.hosts[0].kill();
+    site.world.move_to(site.members[0].1, 1);
+    site.wait(1_000);
+    let new = open(&mut site, 4);
+    site.world.restart(0, Disk::Kept);
+    site.wait(12_000);
+    let working = [old, new].map(|all| all.iter().filter(|it| site.world.works(it)).count());
+    assert_eq!(working, [2, 4]);
+}
+
+#[test]
+fn a_member_whose_vm_is_evacuated_and_stopped_keeps_no_room() {
+    for is_started in [false, true] {
+        let mut site = with_dead_host(2, 20);
+        let vm = site.members[0].1;
+        site.world.edit(|cloud| {
+            cloud.bind(vm, 2);
+            cloud.runs_on.remove(&vm);
+        });
+        if is_started {
+            site.world.cloud.runs_on.insert(vm, 2);
+            site.world.boot(vm);
+            site.wait(1_000);
+            site.world.cloud.runs_on.remove(&vm);
+            site.world.hosts[2].hypervisor.end(vm);
+        }
+        site.wait(4_000);
+        assert_eq!(site.syns(15), 20);
+    }
 }
 
 #[test]

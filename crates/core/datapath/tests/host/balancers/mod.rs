@@ -3,6 +3,7 @@
 mod chaos;
 mod claims;
 mod datagrams;
+mod draining;
 mod earlier_picks;
 mod fragments;
 mod late_flows;
