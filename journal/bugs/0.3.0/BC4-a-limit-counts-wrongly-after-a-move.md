@@ -9,8 +9,9 @@
 | After a second move, a member kept no room for what its first host had. | Only the last host's answer counted. | So does any table that the guest's run lacks. | `a_member_keeps_room_for_what_an_earlier_host_than_its_last_has_yet_to_hand_over` |
 | A pool's only member had 9 of 6 after a move from a silent host. | No other member remembered it, which counted as nothing. | Late flows for which no room was kept come in as cut ones. | `connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit` |
 
-**A failed attempt.** Late flows were first cut after their import, and told from the others by their age. But a dead agent's flows do not age, so they looked new.
+**Failed attempts.** Late flows were first cut after their import, and told from the others by their age. But a dead agent's flows do not age, so they looked new.
+Then a member that nobody remembered gave its room up at once. In a quick move that cut connections which were a round trip away, in 1 seed of 100. It now waits 3 s.
 
 **Not taken.** Keeping the whole limit for a member that nobody remembers would stop its listener for 2 h.
 
-**Cost.** A member on a host that lacks it counts as silent. A stalled connection can be lost to a newer one. A guest that runs on for over 3 s at a cut-off host, while its port is bound elsewhere, is not counted.
+**Cost.** A pool's only member opens nothing for 3 s after a move from a silent host. A member on a host that lacks it counts as silent. A stalled connection can be lost to a newer one. A guest that runs on for over 3 s at a cut-off host, while its port is bound elsewhere, is not counted.

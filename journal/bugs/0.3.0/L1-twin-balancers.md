@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**Open.** One port that is a member of both is still taken for the older one's. No fix was attempted: a flow's record has no room for its member's id.
-`a_member_of_two_balancers_with_the_same_addresses_keeps_the_connections_of_both` is expected to fail.
+**One port in both.** Its host now takes a flow for the balancer to which its client has a way, and which would translate it so:
+`a_member_of_two_balancers_with_the_same_addresses_keeps_the_connections_of_both`.
+
+**Open.** The table counts open connections by their addresses, so each twin also counts the other's. No limit is passed by that.
+A flow's record has two spare bits. A twin's rank changes when the other gets or loses the member, two bits of its id collide, and a count for each client's port costs 700 bytes. None was built.
+`a_member_of_two_balancers_with_the_same_addresses_counts_their_connections_apart` is expected to fail.

@@ -26,11 +26,22 @@ const SLICE: usize = 256;
 pub struct Cuts {
     restore_at: Time,
     restore_from: Slot,
+    /// One has been left cut until its member has counted.
+    awaits_room: bool,
+    /// A count has found room since.
+    has_room: bool,
     /// The members' ports whose flows are being judged, each with its next slot and the version at the first.
     members: BTreeMap<ObjectRef, (Slot, Version)>,
 }
 
 impl Cuts {
+    /// A member's count has found room under its listener's limit.
+    pub fn note_room(&mut self) {
+        if std::mem::take(&mut self.awaits_room) {
+            (self.has_room, self.restore_at) = (true, Time::ZERO);
+        }
+    }
+
     #[inline]
     pub fn due(&self, flows: &FlowTable) -> Time {
         match () {
@@ -64,7 +75,12 @@ impl Executor {
         if self.flows.has_cut() && self.now >= self.cuts.restore_at {
             for _ in 0..SLICE {
                 let Some(found) = self.flows.next_cut(self.cuts.restore_from) else {
-                    (self.cuts.restore_at, self.cuts.restore_from) = (self.now + RESTORE_GAP, 0);
+                    let gap = if std::mem::take(&mut self.cuts.has_room) {
+                        Millis(1)
+                    } else {
+                        RESTORE_GAP
+                    };
+                    (self.cuts.restore_at, self.cuts.restore_from) = (self.now + gap, 0);
                     break;
                 };
                 self.cuts.restore_from = found.slot + 1;
@@ -116,8 +132,9 @@ impl Executor {
         let mut restored =
             Flow { validated: view.tenant.version, changed: self.now, seen: self.now, ..*flow };
         restored.proto.set_cut(false);
-        if balancer::check_return(&host, local, flow, &mut effects).is_none() {
-            self.flows.update(found, &restored);
+        match balancer::check_return(&host, local, flow, &mut effects) {
+            Some(_) => self.cuts.awaits_room = true,
+            None => self.flows.update(found, &restored),
         }
         self.apply_side_effects(&mut effects, sink);
         Some(())

@@ -14,6 +14,9 @@ use crate::{
 /// For this long after its table's last progress, a port holds the packets that more would let pass.
 const HOLD_TIME: Millis = Millis(900);
 
+/// A guest and its flows come this soon after its binding, unless it is stopped or its last host is silent.
+pub const GUEST_WAIT: Millis = Millis(3_000);
+
 impl LocalPort {
     /// That of the attached run.
     #[inline]
@@ -72,17 +75,25 @@ impl LocalPort {
     pub fn may_lack_balanced(&self, now: Time, config_current_at: Time) -> bool {
         // Only current config tells a stop from a move, which would keep lost flows alive.
         let is_whole = |it: NatTable| it.past.is_complete && !it.past.has_forgotten;
-        let is_known =
-            self.ownership().table.is_none_or(is_whole) || config_current_at > self.stay_began();
-        let may_have_lost = now < self.knows_balanced_from() && !(is_known && self.is_stopped());
+        let is_stopped = match config_current_at > self.stay_began() {
+            true => self.has_stopped_here() || self.has_no_guest(now),
+            false => self.has_stopped_here() && self.ownership().table.is_none_or(is_whole),
+        };
+        let is_moving = self.config.as_ref().is_none_or(|it| it.prepared.is_some());
+        let may_have_lost = now < self.knows_balanced_from() && (is_moving || !is_stopped);
         (may_have_lost || !self.ownership().is_imported) && !self.has_stayed_long(now)
     }
 
-    /// Whether its guest runs nowhere: its last run has ended here, or it has yet to have one.
-    fn is_stopped(&self) -> bool {
-        let Some(port) = self.config.as_ref().filter(|it| it.prepared.is_none()) else {
-            return false;
-        };
+    /// Whether it has been without one for so long that none is on its way.
+    pub fn has_no_guest(&self, now: Time) -> bool {
+        self.table().is_none()
+            && self.attachment().guest().is_none()
+            && now >= self.stay_began() + GUEST_WAIT
+    }
+
+    /// Whether its guest's last run has ended here, or it has yet to have one.
+    fn has_stopped_here(&self) -> bool {
+        let Some(port) = self.config.as_ref() else { return false };
         let is_first_host = port.detail.as_ref().is_some_and(|it| it.previous.is_empty());
         let is_last = |it: NatTable| it.has_met_guest && !it.is_frozen && !it.is_attached;
         let Ownership { table, expects_guest, .. } = *self.ownership();

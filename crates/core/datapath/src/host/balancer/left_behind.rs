@@ -3,16 +3,19 @@
 //! They count as open. If the member keeps no room for them, they come back only as far as the limit has room.
 
 use crate::{
-    ports::LocalPort,
-    time::{Millis, Time},
+    ports::{GUEST_WAIT, LocalPort},
+    time::Time,
 };
 
-/// A guest that has not come this long after its binding is taken to be stopped.
-const GUEST_WAIT: Millis = Millis(3_000);
-
-/// `None` until the other members have said what they remember.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LeftBehind(Option<u32>);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LeftBehind {
+    /// The other members have yet to say what they remember.
+    #[default]
+    Unasked,
+    /// None does, so it may be the whole limit.
+    Unknown,
+    AtMost(u32),
+}
 
 /// Whether a port's guest may have connections that only an earlier host knows.
 fn lacks_flows(local: &LocalPort) -> bool {
@@ -27,8 +30,13 @@ fn lacks_flows(local: &LocalPort) -> bool {
 }
 
 impl LeftBehind {
-    pub fn count(self, local: &LocalPort) -> u32 {
-        self.0.filter(|_| lacks_flows(local)).unwrap_or(0)
+    pub fn count(self, local: &LocalPort, limit: u32) -> u32 {
+        match self {
+            _ if !lacks_flows(local) => 0,
+            Self::Unasked => 0,
+            Self::Unknown => limit,
+            Self::AtMost(count) => count,
+        }
     }
 
     /// Call it before any figure goes by it. Returns whether the others must be asked first.
@@ -36,18 +44,11 @@ impl LeftBehind {
         if !lacks_flows(local) {
             return false;
         }
-        let is_absent = local.table().is_none() && local.attachment().guest().is_none();
-        if is_absent && now >= local.stay_began() + GUEST_WAIT {
-            self.set(None, local);
-        }
-        self.0.is_none()
-    }
-
-    /// With `None`, it keeps no room.
-    pub fn set(&mut self, most: Option<u32>, local: &mut LocalPort) {
-        self.0 = most.or(Some(0));
-        if most.is_none() {
+        let has_waited = now >= local.stay_began() + GUEST_WAIT;
+        if *self == Self::Unknown && has_waited || local.has_no_guest(now) {
+            *self = Self::AtMost(0);
             local.leave_flows_uncounted();
         }
+        *self == Self::Unasked
     }
 }

@@ -87,7 +87,8 @@ struct Count {
 #[derive(Debug, Default)]
 pub struct Limits {
     shares: BTreeMap<Holder, Share>,
-    budgets: BTreeMap<TenantId, TokenBucket>,
+    /// For the counts that a connection awaits, and for the others.
+    budgets: BTreeMap<(TenantId, bool), TokenBucket>,
     /// These count before any connection comes, so as to have their bounds when a host falls silent.
     uncounted: BTreeSet<Holder>,
     saved: SavedBounds,
@@ -98,8 +99,8 @@ impl Limits {
     pub(super) fn forget(&mut self, listener: ObjectRef) {
         let own = (listener, Id(0))..=(listener, Id(u64::MAX));
         for (_, share) in self.shares.range_mut(own) {
-            let Share { generation, bounds, left_behind, .. } = std::mem::take(share);
-            *share = Share { generation, bounds, left_behind, ..Share::default() };
+            let Share { generation, bounds, left_behind, has_counted, .. } = std::mem::take(share);
+            *share = Share { generation, bounds, left_behind, has_counted, ..Share::default() };
         }
     }
 
@@ -145,16 +146,21 @@ impl HostView<'_> {
         let share = self.listeners.limits.shares.get(&holder).zip(self.holder(holder));
         let awaited = share
             .filter(|(share, (_, local))| share.generation == local.ownership().holds)
-            .map(|(share, (_, local))| share.left_behind.count(local));
+            .map(|(share, (_, local))| share.left_behind.count(local, limit_of(service)));
         self.open_connections(listener.tenant, service, member).saturating_add(awaited.unwrap_or(0))
     }
 }
 
 impl Share {
-    fn end_count(&mut self, (service, version): (Service, Version), open: u32, now: Time) {
-        let Some(count) = self.count.take() else { return };
-        let (limit, even) =
-            (service.listener.connection_limit.unwrap_or_default(), even_share(service));
+    /// Returns whether the member has room.
+    fn end_count(
+        &mut self,
+        (service, version): (Service, Version),
+        (open, left_behind): (u32, u32),
+        now: Time,
+    ) -> bool {
+        let Some(count) = self.count.take() else { return false };
+        let (limit, even) = (limit_of(service), even_share(service));
         self.silent.extend(count.call.passed_over());
         let silent = Vec::from_iter(count.skipped.iter().chain(count.call.passed_over()).copied());
         self.bounds.note_even_share(even, silent.is_empty());
@@ -169,18 +175,23 @@ impl Share {
         self.full_at =
             (count.is_awaited && open.saturating_add(count.open) >= limit).then_some(count.started);
         self.recount_at = (!silent.is_empty()).then_some(now + RECOUNT_GAP);
-        let has_failed = count.is_awaited && self.allowed <= open;
+        let has_room = self.allowed > open.saturating_add(left_behind);
+        let has_failed = count.is_awaited && !has_room;
         if has_failed && (self.reclaims || self.full_at.is_some()) {
             self.count_at = now + ASK_GAP;
         }
         self.reclaims = has_failed;
+        has_room
     }
 }
 
 /// At least one, or a small limit would give no member anything beside a silent one.
 fn even_share(service: Service) -> u32 {
-    (service.listener.connection_limit.unwrap_or_default() / service.pool.len().max(1) as u32)
-        .max(1)
+    (limit_of(service) / service.pool.len().max(1) as u32).max(1)
+}
+
+fn limit_of(service: Service) -> u32 {
+    service.listener.connection_limit.unwrap_or_default()
 }
 
 /// The verdict on a new connection for a member on `port`, unless it may be opened. It first `came` at that time.
@@ -325,8 +336,10 @@ impl Executor {
         self.listeners.limits.load_share(holder, generation, (service, config.version));
         let Limits { shares, budgets, .. } = &mut self.listeners.limits;
         let share = shares.entry(holder).or_default();
-        let (budget, clock) =
-            (budgets.entry(listener.tenant).or_default(), Duration::from_millis(now.0));
+        let (budget, clock) = (
+            budgets.entry((listener.tenant, is_awaited)).or_default(),
+            Duration::from_millis(now.0),
+        );
         if share.count.is_none()
             && share.count_at <= now
             && budget.take(members - 1, QUESTIONS_PER_S, QUESTIONS_PER_S, clock)
@@ -386,7 +399,10 @@ impl Executor {
             self.config.tenant(holder.0.tenant)?.balancers.as_ref()?.listener(holder.0.id)?.pool;
         let members =
             question.unknown.iter().copied().chain(pool.members_after(Id(0))).take(MAX_UNKNOWN);
-        let bounds = members.filter_map(|id| Some((id, share.bounds.of(id)?))).collect();
+        let bounds = members
+            .filter(|&id| id != question.from)
+            .filter_map(|id| Some((id, share.bounds.of(id)?)))
+            .collect();
         Some(HeldShare { question, open: 0, held: 0, bounds })
     }
 
@@ -420,10 +436,12 @@ impl Executor {
             if count.call.is_over() {
                 if itself.is_some() && count.asks_about_itself {
                     let most = share.bounds.of(from).map(|it| it.saturating_sub(here));
-                    share.left_behind.set(most, local);
+                    share.left_behind = most.map_or(LeftBehind::Unknown, LeftBehind::AtMost);
                 }
-                let open = here.saturating_add(share.left_behind.count(local));
-                share.end_count((service, version), open, now);
+                let left_behind = share.left_behind.count(local, limit_of(service));
+                if share.end_count((service, version), (here, left_behind), now) {
+                    self.cuts.note_room();
+                }
                 share.bounds.save(&self.listeners.limits.saved, service.pool.members_after(Id(0)));
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
@@ -492,10 +510,8 @@ impl Executor {
         share.bounds.note_even_share(even, false);
         // An earlier question may have been overtaken.
         // One that asks about itself does not know yet what it holds.
-        let since = match question.unknown.first() == Some(&question.from) {
-            true => Time::ZERO,
-            false => self.now.saturating_sub(ASK_GAP),
-        };
+        let is_about_itself = question.unknown.first() == Some(&question.from);
+        let since = if is_about_itself { Time::ZERO } else { self.now.saturating_sub(ASK_GAP) };
         // Release 0.3.0 does not say what it claims, but takes no more than its limit. It does answer a count.
         let claim = question.claim.unwrap_or_else(|| {
             share.has_counted = false;
@@ -504,7 +520,9 @@ impl Executor {
             let limit = service.listener.connection_limit.filter(|_| version == config.version);
             limit.unwrap_or(u32::MAX).max(share.bounds.of(question.from).unwrap_or(0))
         });
-        share.bounds.hear(question.from, claim, since, self.now);
+        if !is_about_itself || is_stranger || share.bounds.of(question.from).is_some() {
+            share.bounds.hear(question.from, claim, since, self.now);
+        }
         share.bounds.save(saved, [question.from]);
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
@@ -515,7 +533,7 @@ impl Executor {
             self.monitors.retry_at(tenant, self.now);
             return None;
         }
-        let open = here.saturating_add(share.left_behind.count(local));
+        let open = here.saturating_add(share.left_behind.count(local, limit_of(service)));
         if question.reclaims {
             share.allowed = share.allowed.min(open);
             // Of two that want the last room, the older member gets it.
@@ -525,7 +543,7 @@ impl Executor {
         let held = share.allowed.max(share.count.as_ref().map_or(0, |it| it.claim)).max(open);
         let unknown = question.unknown.iter().take(MAX_UNKNOWN);
         let bounds = unknown.filter_map(|&id| Some((id, share.bounds.of(id)?))).collect();
-        Some(HeldShare { question, open, held, bounds })
+        Some(HeldShare { question, open: here, held, bounds })
     }
 
     pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, sink: &mut dyn Sink) {

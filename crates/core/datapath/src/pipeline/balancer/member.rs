@@ -211,11 +211,26 @@ pub fn named<'a>(
 }
 
 fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member), DropReason> {
-    find(view, &flow.original, |it| {
-        // Another network's balancer may have the same VIP, and a member with the same address.
+    // Another network's balancer may have the same VIP, and a member with the same address or even this port.
+    let member_of = |it: Service<'a>| {
         let member = it.pool.member(it.pool.member_at(flow.reply.source, flow.reply.source_port)?);
         member.filter(|member| member.port == Some(view.id))
+    };
+    let balancers = view.tenant.balancers.as_ref().ok_or(DropReason::FlowCut)?;
+    let has_twin = balancers.with_address(flow.original.destination).nth(1).is_some();
+    find(view, &flow.original, |it| {
+        member_of(it).filter(|_| !has_twin || may_carry(view, it.balancer, flow))
     })
+}
+
+/// Whether a flow's client has a way to that balancer, which would translate it so.
+fn may_carry(view: &View, balancer: &Balancer, flow: &Flow) -> bool {
+    let called = flow.original.destination;
+    let has_way = match view.tenant.ports.get(flow.peer) {
+        Some(client) => check_route(view, client.network(), balancer, called).is_ok(),
+        None => flow.peer != OUTSIDE || view.tenant.way_to_balancer(balancer, called).is_some(),
+    };
+    has_way && has_right_source(view, balancer, flow)
 }
 
 fn find<'a>(
@@ -253,10 +268,13 @@ pub fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
     check_new(view, served, flow)
 }
 
-/// Whether the member sees the address that its rules are judged for. Another provider's balancer may have had the VIP.
+/// Whether the member sees the address that its rules are judged for. Another balancer may have had the VIP or the floating IP.
 fn has_right_source(view: &View, balancer: &Balancer, flow: &Flow) -> bool {
-    sees_client(view, balancer, view.id, (flow.peer, &flow.original))
-        == (flow.reply.destination == flow.original.source)
+    let source = match sees_client(view, balancer, view.id, (flow.peer, &flow.original)) {
+        true => Some(flow.original.source),
+        false => balancer.vip_like(flow.original.destination),
+    };
+    source == Some(flow.reply.destination)
 }
 
 fn check_new(

@@ -273,14 +273,8 @@ fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams() {
 #[test]
 fn a_claim_and_a_search_can_ask_thousands_of_members_on_their_own_host() {
     let mut site = Site::new(false, 1);
-    let (id, vm) = site.members[0];
-    site.world.edit(|cloud| {
-        let Object::Member(first) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
-        for number in 1..4_000 {
-            let (protocol_port, block) = (10_000 + number, number / u16::from(Member::BLOCK));
-            cloud.add(0, Object::Member(Member { protocol_port, block, ..first.clone() }));
-        }
-    });
+    let vm = site.members[0].1;
+    site.add_members_beside(0, 4_000);
     (0..2).for_each(|it| restart_gateway(&mut site, it));
     site.world.hosts[HOSTS - 1].kill();
     site.world.move_to(site.client, 0);
@@ -341,4 +335,31 @@ fn a_stale_host_that_has_lost_a_members_flows_does_not_take_its_move_for_a_stop(
     site.wait(3_000);
     site.world.hosts[1].hypervisor.end(site.members[1].1);
     assert_ne!(receiver(&mut site, &flow), Some(site.members[0].1.into()));
+}
+
+#[test]
+fn a_stopped_member_that_has_moved_holds_up_no_new_flow_after_a_gateways_restart() {
+    let mut site = site_with_a_drained_member();
+    let vm = site.members[0].1;
+    site.world.cloud.runs_on.remove(&vm);
+    site.world.hosts[0].hypervisor.end(vm);
+    site.world.edit(|cloud| {
+        cloud.bind(vm, 2);
+        cloud.runs_on.remove(&vm);
+    });
+    site.wait(4_000);
+    (0..2).for_each(|it| restart_gateway(&mut site, it));
+    assert!(site.world.connect(Party::Outside, PUBLIC, UDP).is_some());
+}
+
+#[test]
+fn flows_that_a_members_run_without_a_name_has_accepted_follow_it_to_the_next_host() {
+    let mut site = Site::new(true, 1);
+    let vm = site.members[0].1;
+    site.world.hosts[1].hypervisor.lacks_hook = true;
+    site.world.move_to(vm, 1);
+    let open = site.connect_all(1);
+    site.world.move_to(vm, 2);
+    site.wait(100);
+    assert!(open.iter().all(|it| site.world.works(it)));
 }

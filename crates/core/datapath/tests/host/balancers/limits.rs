@@ -249,11 +249,38 @@ fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
     site.world.hosts[0].kill();
     site.world.move_to(site.members[0].1, 1);
     site.wait(1_000);
+    assert_eq!(site.syns(1), 0, "they may be about to come");
+    site.wait(3_000);
     let new = open(&mut site, 4);
     site.world.restart(0, Disk::Kept);
-    site.wait(12_000);
+    site.wait(3_000);
+    assert_eq!(site.syns(1), 0);
     let working = [old, new].map(|all| all.iter().filter(|it| site.world.works(it)).count());
     assert_eq!(working, [2, 4]);
+}
+
+#[test]
+fn a_pools_only_member_takes_a_full_limit_of_connections_through_quick_moves() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(4));
+    let open = [(); 4].map(|()| site.world.connect(site.client, VIP, TCP).unwrap());
+    let vm = site.members[0].1;
+    for host in [1, 2, 0] {
+        site.world.bind_unconfirmed(vm, host, 10);
+        let syn = site.world.packet(site.client, VIP, Kind::tcp("S", 1, 0));
+        assert_eq!(site.world.send(site.client, &syn), None);
+        site.world.send_rarp(vm);
+        assert_eq!(site.syns(4), 0);
+    }
+    assert!(open.iter().all(|it| site.world.works(it)));
+}
+
+#[test]
+fn the_first_counts_of_a_large_pool_hold_up_no_connection() {
+    let mut site = Site::new(false, 1);
+    site.add_members_beside(0, 600);
+    site.limit(Some(50_000));
+    assert_eq!(site.syns(5), 10);
 }
 
 #[test]

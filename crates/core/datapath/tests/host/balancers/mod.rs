@@ -95,6 +95,18 @@ impl Site {
         self.members.push(member);
     }
 
+    /// On other ports of that member's VM.
+    fn add_members_beside(&mut self, at: usize, count: u16) {
+        let id = self.members[at].0;
+        self.world.edit(|cloud| {
+            let Object::Member(first) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
+            for number in 1..=count {
+                let (protocol_port, block) = (10_000 + number, number / u16::from(Member::BLOCK));
+                cloud.add(0, Object::Member(Member { protocol_port, block, ..first.clone() }));
+            }
+        });
+    }
+
     fn edit(&mut self, id: Id, edit: impl FnOnce(&mut Object)) {
         self.world.edit(|cloud| edit(cloud.objects(TenantId(1)).get_mut(&id).unwrap()));
     }
@@ -406,8 +418,8 @@ fn a_client_on_the_outside_is_told_that_its_packet_is_too_big_for_the_member() {
     assert_eq!(site.world.drops(DropReason::TooBig), 2);
 }
 
-/// An older balancer on another network, with the same addresses. Its member is on that port.
-fn add_twin(site: &mut Site, members_port: Id) {
+/// An older balancer on another network, with the same addresses. Its member is on that port. Gives its listeners.
+fn add_twin(site: &mut Site, members_port: Id) -> [Id; 2] {
     let [port, balancer, pool, member] = [60, 61, 62, 63].map(Id);
     site.world.edit(|cloud| {
         let (vip, address) = (ip("10.0.0.100").into(), ip("10.0.0.101").into());
@@ -417,11 +429,11 @@ fn add_twin(site: &mut Site, members_port: Id) {
         let (port, protocol_port) = (Some(members_port), 8080);
         let twin = Member { pool, address, protocol_port, port, ..Default::default() };
         cloud.put(0, member, Object::Member(twin));
-        for id in site.listeners {
+        site.listeners.map(|id| {
             let Object::Listener(own) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
-            cloud.add(0, Object::Listener(Listener { balancer, pool: Some(pool), ..own }));
-        }
-    });
+            cloud.add(0, Object::Listener(Listener { balancer, pool: Some(pool), ..own }))
+        })
+    })
 }
 
 #[test]
@@ -429,8 +441,34 @@ fn a_member_of_two_balancers_with_the_same_addresses_keeps_the_connections_of_bo
     let mut site = Site::new(true, 1);
     let (open, port) = (site.connect_all(1), site.members[0].1.id);
     add_twin(&mut site, port);
-    let all_work = open.iter().all(|it| site.world.works(it));
-    meshgate_testkit::expect_failure("a-member-of-twin-balancers", || assert!(all_work));
+    assert!(open.iter().all(|it| site.world.works(it)));
+}
+
+#[test]
+fn a_member_of_two_balancers_with_the_same_addresses_counts_their_connections_apart() {
+    let mut site = Site::new(true, 1);
+    site.world.connect(site.client, VIP, TCP).unwrap();
+    let port = site.members[0].1.id;
+    let [listener, _] = add_twin(&mut site, port).map(|id| ObjectRef { id, ..site.client });
+    let traffic = site.world.hosts[0].host.as_ref().unwrap().traffic(&[listener], site.world.now);
+    meshgate_testkit::expect_failure("a-member-of-twin-balancers", || {
+        assert_eq!(traffic.active_connections, 0)
+    });
+}
+
+#[test]
+fn a_floating_ips_next_balancer_brings_a_member_nothing_from_the_last_ones_vip() {
+    let mut site = Site::new(false, 1);
+    let open = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    let vip = ip("10.0.0.99");
+    site.world.edit(|cloud| {
+        let objects = cloud.objects(TenantId(1));
+        let Some(Object::Balancer(it)) = objects.get_mut(&site.balancer) else { panic!() };
+        it.address = vip.into();
+        it.floating.iter_mut().for_each(|it| it.private = vip.into());
+    });
+    let (_, seen) = site.world.send(Party::Outside, &open.request).unwrap();
+    assert_eq!(*seen.from.ip(), vip);
 }
 
 #[test]
