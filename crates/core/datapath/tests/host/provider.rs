@@ -133,6 +133,27 @@ fn a_host_asks_for_the_routers_mac_before_a_guest_project_can_take_it() {
 }
 
 #[test]
+fn a_host_goes_on_asking_for_a_router_that_is_away_or_whose_subnet_is_new() {
+    let (mut world, _, green) = red_and_green();
+    world.edit(|cloud| cloud.port(green).port_security = false);
+    let asked = |world: &mut World, millis| {
+        world.wait(millis);
+        let all = world.wire.drain(..).filter_map(|it| Arp::parse(&it.1[14..]).ok());
+        Vec::from_iter(all)
+    };
+    asked(&mut world, 60_000);
+    let [question] = asked(&mut world, 4_000)[..] else { panic!() };
+    world.emit_on_wire(&services::arp_reply(&question, MACHINE));
+    world.emit(green, &services::arp_announcement(ip("10.0.0.99"), MACHINE));
+    assert!(asked(&mut world, 60_000).is_empty());
+
+    let (network, cidr) = (meshgate_model::Id(100), net("10.7.0.0/24"));
+    let subnet = meshgate_model::Subnet { network, cidr, ..Default::default() };
+    world.edit(|cloud| cloud.add(0, meshgate_model::Object::Subnet(subnet)));
+    assert_eq!(asked(&mut world, 10).pop().map(|it| it.target_ip), Some(ip("10.7.0.1")));
+}
+
+#[test]
 fn a_guest_project_takes_no_physical_machines_address() {
     let (mut world, red, _) = red_and_green();
     let green = world.open_vm_of(GREEN, 2, "10.0.0.7");

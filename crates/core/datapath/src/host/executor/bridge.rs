@@ -117,9 +117,14 @@ impl Executor {
         let &Port { network, mac, .. } =
             config.filter(|it| it.up && !it.port_security && it.project() != Project::Owner)?;
         let tenant = self.config.tenants.get_mut(&port.tenant)?;
-        let (is_due, next) = tenant.ports.poll_routers(network, self.now);
-        let is_unknown = |&it: &IpAddr| !tenant.ports.is_physical_router(network, it);
-        for address in tenant.first_hops(network).take_while(|_| is_due).filter(is_unknown) {
+        let is_unknown = |&it: &IpAddr| {
+            !tenant.ports.is_physical_router(network, it)
+                && tenant.ports.with_address(network, it).is_none()
+                && tenant.interfaces.with_address(network, it).is_none()
+        };
+        let unknown = tenant.first_hops(network).filter(is_unknown).collect();
+        let (due, next) = tenant.ports.poll_routers(network, unknown, self.now);
+        for address in due {
             let question = match address {
                 IpAddr::V4(it) => services::arp_request((mac, Ipv4Addr::UNSPECIFIED), it).to_vec(),
                 IpAddr::V6(it) => services::ndp::solicitation((mac, mac.link_local()), it),

@@ -7,9 +7,9 @@ use meshgate_model::Id;
 use super::{Ports, neighbours::insert};
 use crate::time::{Millis, Time};
 
-/// A router that has not been overheard is asked so many times, this far apart.
-const ROUTER_QUESTIONS: u8 = 4;
-const ROUTER_QUESTION_GAP: Millis = Millis(1_000);
+/// A router that has not been overheard is asked after each of these gaps. The last goes on until it answers.
+const ROUTER_QUESTION_GAPS: [Millis; 4] =
+    [Millis(1_000), Millis(1_000), Millis(1_000), Millis(4_000)];
 
 /// A machine that leaves so many questions unanswered no longer has the address.
 const MAX_UNANSWERED: u8 = 2;
@@ -21,8 +21,8 @@ pub(super) struct Machines {
     virtual_ips: BTreeMap<(Id, IpAddr), Cell<u8>>,
     /// Their routers' addresses. The link-local address that follows from a MAC stands for that.
     routers: BTreeMap<(Id, IpAddr), ()>,
-    /// How often those have been asked, and when that is next due.
-    questions: BTreeMap<Id, (u8, Time)>,
+    /// Of each that is still unknown, which gap comes next, and when it is next asked.
+    questions: BTreeMap<(Id, IpAddr), (usize, Time)>,
 }
 
 impl Ports {
@@ -58,16 +58,28 @@ impl Ports {
         );
     }
 
-    /// Whether to ask a network's routers now, and when to poll again.
-    pub fn poll_routers(&mut self, network: Id, now: Time) -> (bool, Time) {
+    /// Which of a network's `unknown` routers to ask now, and when to poll again.
+    pub fn poll_routers(
+        &mut self,
+        network: Id,
+        mut unknown: Vec<IpAddr>,
+        now: Time,
+    ) -> (Vec<IpAddr>, Time) {
         let questions = &mut self.neighbours.get_or_insert_default().machines.questions;
-        let (asked, due) = questions.entry(network).or_default();
-        let is_due = *due <= now;
-        if is_due {
-            *asked += 1;
-            *due = if *asked < ROUTER_QUESTIONS { now + ROUTER_QUESTION_GAP } else { Time::NEVER };
-        }
-        (is_due, *due)
+        unknown.sort_unstable();
+        questions.retain(|it, _| it.0 != network || unknown.binary_search(&it.1).is_ok());
+        let mut next = Time::NEVER;
+        unknown.retain(|&address| {
+            let (gap, due) = questions.entry((network, address)).or_default();
+            let is_due = *due <= now;
+            if is_due {
+                *due = now + ROUTER_QUESTION_GAPS[*gap];
+                *gap = (*gap + 1).min(ROUTER_QUESTION_GAPS.len() - 1);
+            }
+            next = next.min(*due);
+            is_due
+        });
+        (unknown, next)
     }
 
     fn unanswered(&self, network: Id, address: IpAddr) -> Option<&Cell<u8>> {
