@@ -6,5 +6,5 @@
   M3: a guest kept its SLAAC address when its subnet was made again for DHCPv6.
 - **Cause:** A withdrawal repeated its prefix, and took every former subnet for SLAAC. Only two functions for subnets listed what had ended.
 - **Fix:** A withdrawal ends a prefix, ends only its automatic address, or leaves it out. The pass that ends every write lists former subnets and routers, with their modes and MACs.
+- **A port's own name server** has [a fix of its own](M2b-a-ports-former-name-server.md).
 - **Test:** three in `advertisements`, and the cases M1 to M3. Only the cases were seen to fail without the fix.
-- **Remains:** M2b, a port's own name server, which was not attempted. The network's list would show it to other projects' guests, so it needs a list in the port.

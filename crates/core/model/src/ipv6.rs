@@ -6,7 +6,7 @@ use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Mac, Port, Subnet};
+use crate::{DhcpOption, Mac, Port, Subnet};
 
 const LINK_LOCAL: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 0);
 
@@ -34,6 +34,20 @@ pub struct FormerSubnet {
     /// The MAC of a router that has left it.
     #[schema(6)]
     pub router: Option<Mac>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+/// A port's DHCPv6 options until they were edited. Advertisements have given its guest their name servers and domains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct FormerOptions {
+    /// Only those that are advertised.
+    #[schema(1)]
+    pub options: Vec<DhcpOption>,
+    /// As [`FormerSubnet::until`].
+    #[schema(2)]
+    pub until: u64,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

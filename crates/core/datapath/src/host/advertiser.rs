@@ -4,7 +4,7 @@
 //! gaps, in case its device missed that. A restart or a move begins those gaps anew.
 //!
 //! Whatever has ended is withdrawn as often, for as long as a guest could believe it. The network's config lists what
-//! its subnets and routers have ended, so any host can do that. What a port's own edit has ended, only its host at the time knows.
+//! its subnets and routers have ended, and the port's what its options have, so any host can do that.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use meshgate_model::{ADVERTISED_SECONDS, Ipv6Mode, Mac, ObjectRef, Port, TenantI
 use super::{Settings, executor::Executor};
 use crate::{
     Sink,
-    host::local::dhcpv6::dns_settings,
+    host::local::dhcpv6::{dns_settings, dns_settings_with},
     pipeline::View,
     ports::Phase,
     services::ndp::{DnsSettings, PrefixState, RouterAdvertisement},
@@ -91,6 +91,26 @@ fn of_former_subnets(
         })
     });
     all.collect()
+}
+
+/// What each of the `current` ones was under the port's former options.
+fn of_former_options(
+    view: &View,
+    current: &[RouterAdvertisement],
+    settings: &Settings,
+    unix_time: u64,
+) -> Vec<RouterAdvertisement> {
+    let View { tenant, port, .. } = *view;
+    let formers = port.detail.iter().flat_map(|it| &it.former_dhcpv6_options);
+    let mut all = Vec::new();
+    for former in formers.filter(|it| unix_time <= it.until) {
+        for (_, subnet) in tenant.ipv6_subnets(port) {
+            let dns = dns_settings_with(&former.options, (tenant, port), &subnet.dns, settings);
+            let same = current.iter().find(|it| subnet.cidr == IpNet::V6(it.prefix));
+            all.extend(same.map(|it| RouterAdvertisement { dns, ..it.clone() }));
+        }
+    }
+    all
 }
 
 /// The advertisement that ends whatever of `old` is not in the `current` ones, if anything.
@@ -214,7 +234,8 @@ impl Executor {
         let Ok(view) = host.active_view(id) else { return };
         let unix_time =
             settings.clock_origin.map_or(0, |it| (it + self.output.admission.now()).as_secs());
-        let listed = of_former_subnets(id, &view, settings, unix_time);
+        let mut listed = of_former_subnets(id, &view, settings, unix_time);
+        listed.extend(of_former_options(&view, &schedule.current, settings, unix_time));
         let former = listed.iter().chain(schedule.former.iter().map(|it| &it.0));
         let mut all =
             Vec::from_iter(former.filter_map(|it| withdrawal(&view, it, &schedule.current)));

@@ -1,6 +1,6 @@
 //! What an IPv6 guest is told, and that it is told of whatever has ended.
 
-use meshgate_model::{FormerSubnet, Ipv6Mode, Mac, ObjectRef};
+use meshgate_model::{DhcpOption, FormerOptions, FormerSubnet, Ipv6Mode, Mac, ObjectRef};
 use meshgate_testkit::ipv6_for;
 
 use crate::world::*;
@@ -110,4 +110,20 @@ fn a_former_router_is_withdrawn_from_its_own_mac() {
     world.wait(60_000);
     let lifetimes = world.frames_at(vm).filter(|it| it[6..12] == mac.0).map(|it| [it[60], it[61]]);
     assert_eq!(lifetimes.max(), Some([0, 0]));
+}
+
+#[test]
+fn a_ports_former_name_server_is_withdrawn_by_a_host_that_never_advertised_it() {
+    let mut world = World::dual_stack();
+    let vm = world.vm_of(BLUE, 0, "10.0.0.5");
+    let option = |last| DhcpOption { code: 23, value: [[0xfd; 15].as_slice(), &[last]].concat() };
+    world.cut(0, true);
+    world.edit(|cloud| {
+        let former = FormerOptions { options: vec![option(1)], until: u64::MAX, ..<_>::default() };
+        cloud.detail(vm).former_dhcpv6_options = vec![former];
+        cloud.detail(vm).dhcpv6_options = vec![option(2)];
+    });
+    world.move_to(vm, 1);
+    world.wait(60_000);
+    assert_eq!(told(&world, vm, NAME_SERVERS), [(0, option(1).value), (65_535, option(2).value)]);
 }

@@ -1,6 +1,8 @@
-//! Lists in a network what its IPv6 subnets no longer advertise, so that any host can withdraw that.
+//! Lists in a network what its IPv6 subnets no longer advertise, and in a port what its options no longer do, so that any host can withdraw that.
 
-use meshgate_model::{self as model, ADVERTISED_SECONDS, FormerSubnet, Id, Mac};
+use meshgate_model::{
+    self as model, ADVERTISED_SECONDS, DhcpOption, FormerOptions, FormerSubnet, Id, Mac,
+};
 
 use crate::{
     Edit, Resource,
@@ -9,6 +11,7 @@ use crate::{
 
 /// One more replaces the oldest.
 const MAX_FORMER_SUBNETS: usize = 16;
+const MAX_FORMER_OPTIONS: usize = 4;
 
 pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
     match old {
@@ -26,6 +29,7 @@ pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
                 left.into_iter().for_each(|it| note(edit, &it, Some(old.object.mac)));
             }
         }
+        Some(Resource::Port(old)) => note_options(edit, id, old),
         _ => {}
     }
 }
@@ -43,4 +47,20 @@ fn note(edit: &mut Edit<'_>, old: &model::Subnet, router: Option<Mac>) {
     all.push(former);
     all.drain(..all.len().saturating_sub(MAX_FORMER_SUBNETS));
     edit.put(id, network);
+}
+
+fn note_options(edit: &mut Edit<'_>, id: Id, old: &Port) {
+    let advertised = |port: &Port| {
+        let all = port.object.detail.iter().flat_map(|it| &it.dhcpv6_options);
+        Vec::from_iter(all.filter(|it| DhcpOption::ADVERTISED.contains(&it.code)).cloned())
+    };
+    let (options, now) = (advertised(old), edit.cloud.now());
+    let new = edit.get::<Port>(id).filter(|it| advertised(it) != options);
+    let Some(mut port) = new.cloned() else { return };
+    let all = &mut port.detail_mut().former_dhcpv6_options;
+    all.retain(|it| now <= it.until && it.options != options);
+    let until = now + u64::from(ADVERTISED_SECONDS);
+    all.push(FormerOptions { options, until, ..FormerOptions::default() });
+    all.drain(..all.len().saturating_sub(MAX_FORMER_OPTIONS));
+    edit.put(id, port);
 }

@@ -124,3 +124,24 @@ fn a_network_keeps_what_its_last_ipv6_subnets_have_advertised() {
     }
     assert_eq!(former(&api).len(), 16);
 }
+
+#[test]
+fn a_port_keeps_the_name_servers_that_its_last_options_have_advertised() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let port = api.create("port", json!({"network_id": network}));
+    let id = meshgate_model::ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
+    let former = |api: &Api| {
+        let stored = api.cloud.tenants[&id.tenant].get::<meshgate_neutron::state::Port>(id.id);
+        let all = stored.unwrap().object.detail.iter().flat_map(|it| &it.former_dhcpv6_options);
+        Vec::from_iter(all.map(|it| it.options.first().map(|it| it.value[15])))
+    };
+    for n in 1..=6 {
+        let option =
+            json!({"opt_name": "dns-server", "opt_value": format!("fd00::{n}"), "ip_version": 6});
+        api.set("port", &port, json!({"extra_dhcp_opts": [option]}));
+        api.set("port", &port, json!({"name": n.to_string()}));
+        assert_eq!(former(&api).last(), Some(&(n > 1).then_some(n - 1)));
+    }
+    assert_eq!(former(&api), [2, 3, 4, 5].map(Some));
+}

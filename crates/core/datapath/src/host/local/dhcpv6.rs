@@ -39,8 +39,17 @@ pub fn dns_settings(
     of_subnet: &[IpAddr],
     settings: &Settings,
 ) -> DnsSettings {
-    let own =
-        |code: u16| options(port).iter().find(|it| code == u16::from(it.code)).map(|it| &it.value);
+    dns_settings_with(options(port), (tenant, port), of_subnet, settings)
+}
+
+/// The same, if the port had those options.
+pub fn dns_settings_with(
+    options: &[DhcpOption],
+    (tenant, port): (&Tenant, &Port),
+    of_subnet: &[IpAddr],
+    settings: &Settings,
+) -> DnsSettings {
+    let own = |code: u16| options.iter().find(|it| code == u16::from(it.code)).map(|it| &it.value);
     let mut servers: Vec<Ipv6Addr> = match own(NAME_SERVERS) {
         Some(own) => own.as_chunks::<16>().0.iter().map(|&it| it.into()).collect(),
         None if of_subnet.is_empty() && settings.has_proxy => vec![RESOLVER.1],
