@@ -606,3 +606,21 @@ fn without_gateways_another_host_tells_a_dead_holder_from_a_cut() {
     it.run(15_000, &[0]);
     assert_eq!(it.callee(it.routed, VIP), Some(it.masters[0].into()));
 }
+
+#[test]
+fn one_witness_that_hears_the_holder_outweighs_those_that_do_not() {
+    for has_gateways in [false, true] {
+        let mut it = Cluster::new();
+        let is_host = |it: &Object| !matches!(it, Object::Host(it) if it.role == HostRole::Gateway);
+        it.world.edit(|cloud| {
+            cloud.objects(TenantId::FLEET).retain(|_, it| has_gateways || is_host(it))
+        });
+        [0, 1].into_iter().for_each(|master| it.announce(master));
+        let is_cut = |a, b| a == 1 && [0, 2, HOSTS].contains(&b);
+        it.world.network = Box::new(move |it| {
+            (usize::from(!is_cut(it.from, it.to) && !is_cut(it.to, it.from)), false)
+        });
+        it.run(60_000, &[0, 1]);
+        assert_eq!(it.world.count("addresses_claimed"), 2, "{has_gateways}");
+    }
+}

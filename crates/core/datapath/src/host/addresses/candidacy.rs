@@ -30,6 +30,9 @@ pub const SILENT_ROUNDS: u32 = 3;
 /// The gateways are asked about a holder whose host has left so many rounds unanswered. An agent restarts sooner.
 const ROUNDS_BEFORE_WITNESS: u32 = 32;
 
+/// Then other witnesses are asked after each so many, which is more than one needs to call the holder silent.
+const ROUNDS_PER_PANEL: u32 = 12;
+
 pub struct Candidacy {
     /// The MAC that it would claim with.
     pub mac: Mac,
@@ -184,13 +187,15 @@ impl Candidacy {
         }
     }
 
-    pub fn needs_witness(&self) -> bool {
-        self.contest.as_ref().is_some_and(|it| it.holder_silence > self.patience)
+    /// The number of the panel of witnesses to ask, once the holder has been silent for long enough.
+    pub fn panel(&self) -> Option<u32> {
+        let rounds = self.contest.as_ref()?.holder_silence.checked_sub(self.patience)?;
+        Some(rounds.checked_sub(1)? / ROUNDS_PER_PANEL)
     }
 
     /// A gateway gets no answer from the holder either. Returns whether that counts as the holder's lack.
     pub fn hear_witness(&mut self, holder: Id) -> bool {
-        let counts = self.needs_witness() && self.hear_lack(holder);
+        let counts = self.panel().is_some() && self.hear_lack(holder);
         if counts {
             self.patience = self.patience.saturating_mul(2);
         }

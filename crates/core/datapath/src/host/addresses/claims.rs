@@ -292,19 +292,19 @@ impl Addresses {
                 rounds.push((
                     address,
                     holder.filter(|_| !has_precedence).map(|it| it.port),
-                    candidacy.needs_witness(),
+                    candidacy.panel(),
                 ));
             } else if candidacy.awaits_frame() {
                 self.silent.insert(port);
             }
         }
-        for (address, holder, needs_witness) in rounds {
+        for (address, holder, panel) in rounds {
             host.ask_guest(port, address);
             let Some(id) = holder else { continue };
             self.ask(port, &[id], address, host);
             let holder = ObjectRef { id, ..port };
-            if needs_witness && host.network_of_guest(holder).is_none() {
-                host.call_witnesses(holder, address);
+            if let Some(panel) = panel.filter(|_| host.network_of_guest(holder).is_none()) {
+                host.call_witnesses(holder, address, panel);
             }
         }
     }

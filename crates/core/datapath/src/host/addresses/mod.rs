@@ -89,6 +89,8 @@ pub enum AddressEvent {
     Witness(HostRef, IpAddr),
     /// Nor does a gateway, or a third host.
     Unanswered(IpAddr),
+    /// One of those does.
+    Answered(IpAddr),
     /// It has sent a frame from this MAC, which is not its own.
     Bridged(Mac),
     /// A VM with this MAC has moved in behind it.
@@ -200,12 +202,13 @@ impl Addresses {
             }
             AddressEvent::Reported(statement) => {
                 self.witness.hear_answer(port, statement.address, host.now);
-                self.tell_rivals((port, statement.address), host, |it| {
-                    it.hear_holder();
-                    false
-                });
+                self.handle(port, AddressEvent::Answered(statement.address), host);
                 self.hear_of_guest(port, statement, host)
             }
+            AddressEvent::Answered(address) => self.tell_rivals((port, address), host, |it| {
+                it.hear_holder();
+                false
+            }),
             AddressEvent::Unanswered(address) => {
                 self.tell_rivals((port, address), host, |it| it.hear_witness(port.id))
             }
@@ -409,8 +412,8 @@ impl Addresses {
             return;
         };
         host.send(holder, port, &Message::WhoHas { address });
-        if self.witness.ask(port, address, host.now) {
-            host.send(asker, port, &Message::Unanswered { address });
+        if let Some(answer) = self.witness.ask(port, address, host.now) {
+            host.send(asker, port, &answer);
         }
     }
 

@@ -25,8 +25,8 @@ use crate::{
 /// So many claims fit one datagram, on any underlay.
 const CLAIMS_PER_MESSAGE: usize = 24;
 
-/// So many hosts are asked about a silent holder, in a cloud without gateways.
-const WITNESSES: usize = 3;
+/// So many hosts are asked about a silent holder at a time, in a cloud without gateways.
+const WITNESSES: usize = 16;
 
 pub struct Parts<'a> {
     pub config: &'a mut Config,
@@ -127,7 +127,7 @@ impl Parts<'_> {
     }
 
     /// Has the gateways, or else a few of the tenant's other hosts, ask a holder whose host is silent.
-    pub(super) fn call_witnesses(&mut self, holder: ObjectRef, address: IpAddr) {
+    pub(super) fn call_witnesses(&mut self, holder: ObjectRef, address: IpAddr, panel: u32) {
         if !self.config.fleet.gateways.is_empty() {
             return self.tell_gateways(holder, &Message::WhoHas { address });
         }
@@ -135,7 +135,8 @@ impl Parts<'_> {
         let own = self.config.id().and_then(|me| self.config.hosts.slot_of(me));
         let parties = [own, tables.get(holder.id).and_then(|it| Some(it.receiver()?.host))];
         let others = tables.hosts().into_iter().filter(|&it| !parties.contains(&Some(it)));
-        let receivers = others.take(WITNESSES).map(|host| Receiver { host, port: holder.id });
+        let receivers =
+            panel_of(others.collect(), panel).map(|host| Receiver { host, port: holder.id });
         self.send_to_each(holder, receivers.collect(), Message::Witness { address });
     }
 
@@ -153,5 +154,25 @@ impl Parts<'_> {
             claim: Some(claim),
             ..RangeRequest::about(port, Generation::NONE, seen)
         });
+    }
+}
+
+/// Each panel is spread over all the `hosts`, since neighbours fail together, and each host is on one of the first few.
+fn panel_of<T>(hosts: Vec<T>, number: u32) -> impl Iterator<Item = T> {
+    let panels = hosts.len().div_ceil(WITNESSES).max(1);
+    hosts.into_iter().skip(number as usize % panels).step_by(panels)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_host_is_a_witness_in_turn() {
+        for count in [0, 4, 16, 17, 100] {
+            let panel = |number| Vec::from_iter(panel_of(Vec::from_iter(0..count), number));
+            assert!((0..7).all(|it| panel(it).len() <= WITNESSES));
+            assert_eq!(std::collections::BTreeSet::from_iter((0..7).flat_map(panel)).len(), count);
+        }
     }
 }
