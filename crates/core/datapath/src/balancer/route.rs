@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Balancer, Id};
+use meshgate_model::{Balancer, Floating, Id};
 
 use crate::tables::{RouteError, RouteLookup, Start, Tenant};
 
@@ -20,6 +20,14 @@ impl Tenant {
             last.and_then(|hop| self.interfaces.connected(hop.router, destination, hop.route?.0));
         matches!(path, Ok(_) | Err(RouteError::Nobody(_)))
             && way_out.is_some_and(|it| it.network == port.network())
+    }
+
+    /// The VM that a static route leads the VIP of a floating IP to. It borrows that floating IP, and is the balancer's client.
+    pub fn filter_of_vip(&self, floating: &Floating) -> Option<Id> {
+        let (start, mut last) = (Start::Outside(floating.router), None);
+        let lookup = RouteLookup { start, destination: floating.private, ttl: u8::MAX };
+        let path = self.lookup_route(lookup, &mut |hop| last = hop.route).ok()?;
+        last.filter(|&(_, next_hop)| next_hop != floating.private).and(path.destination.peer())
     }
 
     /// The router that takes in the outside's packets for a balancer's floating IP, or for its VIP in a routed prefix.

@@ -140,6 +140,11 @@ impl Topology {
         self.tables.way_to_balancer(balancer, vip).is_some()
     }
 
+    /// See [`Tenant::filter_of_vip`].
+    pub fn filter_of(&self, balancer: &Balancer) -> Option<Id> {
+        self.tables.filter_of_vip(balancer.floating.as_ref()?)
+    }
+
     /// Whether a packet from `network` can leave by `router`, or without one by any.
     pub fn leads_out(
         &self,

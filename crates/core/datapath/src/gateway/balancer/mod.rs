@@ -57,7 +57,10 @@ impl Config {
     #[inline]
     pub(super) fn balancer_of(&self, owner: ObjectRef, address: IpAddr) -> Option<Id> {
         let is_reached = |it: &Balancer| match address {
-            IpAddr::V4(_) => it.port == owner.id,
+            IpAddr::V4(_) => {
+                it.port == owner.id
+                    && self.topology(owner.tenant).and_then(|all| all.filter_of(it)).is_none()
+            }
             IpAddr::V6(_) => {
                 self.topology(owner.tenant).is_some_and(|all| all.leads_to_balancer(it, address))
             }

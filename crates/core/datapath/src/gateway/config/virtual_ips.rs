@@ -14,7 +14,9 @@ impl Config {
         let holder = self
             .loan(owner, public)
             .and_then(|(ports, network, private)| ports.exact_owner(network, private));
-        holder.map_or(owner, |(port, _)| ObjectRef { id: port.id(), ..owner })
+        let receiver =
+            holder.map(|it| it.0.id()).or_else(|| Some(self.filtered_vip(owner, public)?.1));
+        receiver.map_or(owner, |id| ObjectRef { id, ..owner })
     }
 
     /// The unbound port from which `port` borrows a public address, or else `port` itself.
@@ -28,7 +30,16 @@ impl Config {
             })?;
             Some(ObjectRef { id, ..port })
         };
-        lender().unwrap_or(port)
+        let vip = || self.filtered_vip(port, public).filter(|it| it.1 == port.id);
+        lender().or_else(|| Some(ObjectRef { id: vip()?.0, ..port })).unwrap_or(port)
+    }
+
+    /// The port of the balancer that has this floating IP, and the VM that a route leads its VIP to.
+    #[inline]
+    fn filtered_vip(&self, of: ObjectRef, public: IpAddr) -> Option<(Id, Id)> {
+        let mut balancers = self.balancers(of.tenant)?.with_address(public).map(|it| it.1);
+        let balancer = balancers.find(|it| it.floating.is_some_and(|it| it.public == public))?;
+        Some((balancer.port, self.topology(of.tenant)?.filter_of(balancer)?))
     }
 
     /// It answers with no later claim, because a gateway may not speak for a VM.

@@ -525,18 +525,34 @@ fn a_balanced_call_from_the_port_of_a_direct_connection_leaves_an_untracked_memb
 
 #[test]
 fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
-    let Site { mut world, .. } = Site::new(true, 1);
-    let filter = world.vm(1, "10.0.0.200");
-    world.edit(|cloud| {
-        cloud.port(filter).port_security = false;
-        cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
-    });
-    let call = world.packet(Party::Outside, PUBLIC, Kind::tcp("S", 1, 0));
-    let receiver = world.send(Party::Outside, &call).map(|it| it.0);
-    assert!(receiver.is_none_or(|it| it == filter.into()));
-    meshgate_testkit::expect_failure("a-balancer-behind-a-middlebox", || {
-        assert!(receiver.is_some())
-    });
+    let address = "10.0.0.200";
+    for keeps_source in [true, false] {
+        let Site { mut world, members, .. } = Site::new(keeps_source, 1);
+        let filter = world.vm(1, address);
+        world.edit(|cloud| {
+            cloud.port(filter).port_security = !keeps_source;
+            cloud.allow_pair(filter, "0.0.0.0/0");
+            cloud.route(ROUTER, "10.0.0.0/25", address);
+        });
+        let through_filter = |world: &mut World, from: Party, packet: &Packet| {
+            let (receiver, seen) = world.send(from, packet).unwrap();
+            assert_eq!(receiver, filter.into());
+            world.send(filter, &seen).unwrap()
+        };
+        for (kind, answer) in
+            [(Kind::tcp("S", 1, 0), Kind::tcp("SA", 7, 2)), (Kind::Udp, Kind::Udp)]
+        {
+            let call = world.packet(Party::Outside, PUBLIC, kind);
+            let (member, seen) = through_filter(&mut world, Party::Outside, &call);
+            assert_eq!(member, members[0].1.into());
+            let (client, got) = through_filter(&mut world, member, &seen.reply(answer));
+            assert_eq!((client, got.from, got.to), (Party::Outside, call.to, call.from));
+        }
+        world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+        assert!(
+            world.connect(Party::Outside, PUBLIC, TCP).is_some_and(|it| it.server != filter.into())
+        );
+    }
 }
 
 #[test]
