@@ -5,7 +5,6 @@ These commits are in the history, but their changes are not in the tree. The ful
 | commit | is meant to mend |
 |---|---|
 | 43a9ee17, 63c58956 | K56, a gateway that loses large frames |
-| 99cfe7ac | K62, the first UFO datagram. It costs two system calls for each frame |
 
 | seed | at | what happens |
 |---|---|---|

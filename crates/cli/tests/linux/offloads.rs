@@ -100,10 +100,7 @@ fn an_old_guests_first_ufo_datagram_arrives_behind_a_backlog() {
             send(GSO_NONE, 2_001);
             has_come(socket, 2_001) && malformed().is_some()
         });
-        let malformed = malformed();
-        meshgate_testkit::expect_failure("first-ufo-datagram-lost", || {
-            assert_eq!(malformed, Some(0))
-        });
+        assert_eq!(malformed(), Some(0));
     });
 }
 
