@@ -57,17 +57,26 @@ fn it_keeps_its_translation_however_soon_or_late_that_is() {
     assert_eq!(broken, []);
 }
 
+/// The guest stays silent for so long. Only with the store does that host take its table meanwhile.
+fn bind(world: &mut World, (vm, host): (ObjectRef, usize), has_store: bool, millis: u64) {
+    if has_store {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(millis);
+    } else {
+        world.bind_unconfirmed(vm, host, millis);
+    }
+}
+
 /// The port is bound to each of `hosts` in turn, and host 0 forgets that it has handed over. The gateways
 /// have heard of no move, or have rebooted since.
-fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], reboots: bool) {
+fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], [reboots, has_store]: [bool; 2]) {
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     let disk = world.hosts[0].copy_disk();
     world.network =
         Box::new(move |it| (usize::from(reboots || it.from == 0 || it.to < HOSTS), false));
     for &host in hosts {
-        world.edit(|cloud| cloud.bind(vm, host));
-        world.wait(2_000);
+        bind(world, (vm, host), has_store, 2_000);
     }
     if reboots {
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
@@ -87,7 +96,7 @@ fn heal(world: &mut World) {
 fn a_lingering_guest_whose_host_has_forgotten_it_opens_nothing_until_it_has_moved() {
     for (hosts, reboots) in [(&[1, 2][..], false), (&[1], true), (&[1, 2], true)] {
         let (mut world, vm, _) = talking();
-        linger(&mut world, vm, hosts, reboots);
+        linger(&mut world, vm, hosts, [reboots, true]);
         let request = world.packet(vm, SERVER, Kind::Udp);
         for _ in 0..30 {
             world.wait(10_000);
@@ -103,19 +112,20 @@ fn a_lingering_guest_whose_host_has_forgotten_it_opens_nothing_until_it_has_move
 #[test]
 fn a_guest_that_comes_late_has_udp_from_its_old_host_or_the_gateways_and_tcp_once_that_host_answers()
  {
-    for is_host_dead in [false, true] {
+    for case in 0..4 {
+        let [is_host_dead, has_store] = [1, 2].map(|it| case & it > 0);
         let (mut world, vm, all) = talking();
         world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
-        world.bind_unconfirmed(vm, 1, 60_000);
+        bind(&mut world, (vm, 1), has_store, 60_000);
         if is_host_dead {
             world.hosts[0].kill();
         }
         resume(&mut world, vm, 1);
-        assert_eq!(world.client_speaks(&all[0]), !is_host_dead);
+        assert_eq!(world.client_speaks(&all[0]), has_store || !is_host_dead, "{case}");
         assert!(world.client_speaks(&all[1]) && world.connect(vm, SERVER, UDP).is_some());
         world.restart(0, Disk::Kept);
         world.wait(1_100);
-        assert!(all.iter().all(|it| world.works(it)), "{is_host_dead}");
+        assert!(all.iter().all(|it| world.works(it)), "{case}");
     }
 }
 
@@ -123,7 +133,7 @@ fn a_guest_that_comes_late_has_udp_from_its_old_host_or_the_gateways_and_tcp_onc
 #[test]
 fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
     let (mut world, vm, all) = talking();
-    linger(&mut world, vm, &[1], true);
+    linger(&mut world, vm, &[1], [true; 2]);
     world.boot(vm);
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
@@ -137,22 +147,22 @@ fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
 /// connects it anew with the same numbers. That host may be dead when the guest comes to the last of `hosts`.
 #[test]
 fn a_socket_that_a_lingering_guest_connects_anew_gets_no_earlier_translation() {
-    for case in 0..24 {
-        let [is_indirect, old_host_dies, boots] = [1, 2, 4].map(|it| case & it > 0);
+    for case in 0..48 {
+        let [is_indirect, old_host_dies, boots, has_store] = [1, 2, 4, 8].map(|it| case & it > 0);
         let hosts = if is_indirect { &[1, 2][..] } else { &[1] };
         let (mut world, vm, all) = talking();
         let Connection { request, response, .. } = &all[0];
         let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
         let syn = bare(request, Kind::tcp("S", 99, 0));
         let mut first = response.to;
-        if case / 8 == 1 {
+        if case / 16 == 1 {
             world.send(vm, &bare(request, Kind::tcp("AF", 110, 500))).unwrap();
             world.send(Party::Outside, &bare(response, Kind::tcp("AF", 500, 111))).unwrap();
-        } else if case / 8 == 2 {
+        } else if case / 16 == 2 {
             world.close(&all[0]);
             first = world.send(vm, &syn).unwrap().1.from;
         }
-        linger(&mut world, vm, hosts, false);
+        linger(&mut world, vm, hosts, [false, has_store]);
         if boots {
             world.boot(vm);
         }
@@ -169,7 +179,7 @@ fn a_socket_that_a_lingering_guest_connects_anew_gets_no_earlier_translation() {
         world.send(Party::Outside, &accept(response.to));
         let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 100, 500)));
         // Without a boot its SYN was dropped, and the last of two hosts has taken the first connection's flow.
-        let kept = (is_indirect && !boots).then_some(first);
+        let kept = (has_store && is_indirect && !boots).then_some(first);
         assert_eq!(seen, live.or(kept).filter(|_| !old_host_dies), "{case}");
     }
 }
@@ -186,7 +196,7 @@ enum OldHost {
 /// The guest boots on its old host, and uses its socket again. Another socket takes the port that the first had.
 fn keeps_datagrams_apart(hosts: &[usize], old: OldHost, restarts: bool) -> bool {
     let (mut world, vm, all) = talking();
-    linger(&mut world, vm, hosts, true);
+    linger(&mut world, vm, hosts, [true; 2]);
     world.boot(vm);
     world.wait(2_000);
     let other = world.packet(vm, SERVER, Kind::Udp);
