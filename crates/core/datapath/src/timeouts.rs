@@ -29,8 +29,8 @@ pub const TCP_TRANSITORY: Millis = Millis(30_000);
 pub const TCP_CLOSED: Millis = Millis(1_500);
 
 /// For this long a closed connection comes back if its peer repeats the FIN, unless its slot or its
-/// NAT port has been needed. Linux repeats a FIN for 102 s.
-pub const TCP_LAST_ACK: Millis = Millis(120_000);
+/// NAT port has been needed. Linux repeats a FIN six times in 12.6 s.
+pub const TCP_LAST_ACK: Millis = Millis(15_000);
 
 /// [`TCP_CLOSED`] is this after a close without loss, if the VM has no free NAT port and gets no more from the store.
 pub const TCP_CLOSED_SHORTEST: Millis = Millis(250);
