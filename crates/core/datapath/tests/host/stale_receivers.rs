@@ -116,3 +116,13 @@ fn port_security_binds_at_a_host_that_has_missed_it() {
     world.edit(|cloud| cloud.port(server).port_security = true);
     assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [0; 2]);
 }
+
+#[test]
+fn a_deleted_rule_admits_no_call_between_two_hosts_that_have_both_missed_that() {
+    let (mut world, client) = cut_off(false);
+    world.cut(1, true);
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    assert!(world.connect(Party::Outside, "198.19.0.1:7", TCP).is_none());
+    let call = world.connect(client, "10.0.0.6:7", TCP);
+    meshgate_testkit::expect_failure("two-hosts-without-relays", || assert!(call.is_none()));
+}
