@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -14,6 +15,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_sys::tun::{self, Kind};
+use meshgate_testkit::expect_failure;
 use meshgate_wire::{
     offload::{VIRTIO_BYTES, restore_tag},
     packet::vlan,
@@ -178,6 +180,24 @@ fn a_neighbours_tag_does_not_reach_a_parent_without_port_security() {
 
 #[test]
 fn subports_keep_their_connections_through_live_migrations_that_nothing_records() {
+    migrate_twice(|_| ());
+}
+
+#[test]
+fn a_subport_is_reached_after_a_live_migration_although_its_nic_is_not_promiscuous() {
+    let version = Command::new("qemu-system-x86_64").arg("--version").output();
+    let has_bug = version.is_ok_and(|it| it.stdout.starts_with(b"QEMU emulator version 7.2."));
+    migrate_twice(|is_reached| {
+        let is_reached = is_reached();
+        match has_bug {
+            true => expect_failure("a-guests-nic-drops-tagged-frames", || assert!(is_reached)),
+            false => assert!(is_reached),
+        }
+    });
+}
+
+/// `then` may ask whether the subport takes a call once its NIC is no longer promiscuous.
+fn migrate_twice(then: impl FnOnce(&mut dyn FnMut() -> bool)) {
     let Some(mut cloud) = qemu::is_installed().then(Cloud::start).flatten() else { return };
     let mut hosts = ["host-0", "host-1"].map(|name| Hypervisor::new(&mut cloud, name));
     let tenant = Tenant::new(&cloud, "a");
@@ -239,4 +259,8 @@ fn subports_keep_their_connections_through_live_migrations_that_nothing_records(
     cloud.kill(hosts[0].name);
     hosts[0].start_agent(&mut cloud);
     assert_alive(&open, "after a restart without the store");
+    then(&mut || {
+        vm.run("ip link set eth0 promisc off");
+        peer.inside(|| TcpStream::connect_timeout(&address, Duration::from_secs(10)).is_ok())
+    });
 }

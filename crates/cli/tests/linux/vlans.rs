@@ -94,13 +94,38 @@ impl Vm {
     }
 }
 
-#[test]
-fn a_vlans_frames_keep_their_tags_and_stay_out_of_the_plain_network() {
-    let Some(mut cloud) = Cloud::start() else { return };
+fn cloud_with_links() -> Option<Cloud> {
+    let mut cloud = Cloud::start()?;
     for host in ["host-0", "host-1"] {
         cloud.kill(host);
         cloud.restart_with(host, |word| if word == "--taps" { "--taps=link" } else { word });
     }
+    Some(cloud)
+}
+
+#[test]
+fn a_full_size_frame_with_two_tags_arrives() {
+    let Some(cloud) = cloud_with_links() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [sender, receiver] = &["10.1.0.10", "10.1.0.11"]
+        .map(|it| Vm::start(&cloud, tenant.port(&cloud, it, "host-0"), false));
+    cloud.settle();
+    let [full, short] =
+        [FULL, FULL - 8].map(|it| sender.segment(receiver, &[SERVICE_VLAN, VLAN_5], (0, it)));
+    let mut frames = Vec::new();
+    eventually("a shorter one that follows it arrives, twice", || {
+        [&full, &short].into_iter().for_each(|it| sender.send_whole(it));
+        frames.extend(receiver.received());
+        frames.iter().filter(|&it| *it == short).count() > 1
+    });
+    meshgate_testkit::expect_failure("a-guests-nic-drops-tagged-frames", || {
+        assert!(frames.contains(&full))
+    });
+}
+
+#[test]
+fn a_vlans_frames_keep_their_tags_and_stay_out_of_the_plain_network() {
+    let Some(cloud) = cloud_with_links() else { return };
     let tenant = Tenant::new(&cloud, "a");
     let [sender, near, far, secured] =
         &[(0, "host-0"), (1, "host-0"), (2, "host-1"), (3, "host-1")].map(|(n, host)| {
