@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Coverage,
     scenario::Fleet,
-    workload::{Callee, Connection, History, Protocol, Side, State, paths},
+    workload::{Callee, Connection, History, Protocol, Sent, Side, State, Step, paths},
 };
 
 /// A VM, the host that handled its packet, and what that held of its tenant then.
@@ -33,14 +33,25 @@ pub struct End {
 pub struct Verdicts {
     /// By mark.
     senders: BTreeMap<usize, End>,
+    /// By connection.
+    openers: BTreeMap<usize, Version>,
     /// The tuples for which a server's host has opened a flow, whether or not its guest was there.
     opened: BTreeSet<(ObjectRef, Protocol, SocketAddrV4, SocketAddrV4)>,
 }
 
 impl Verdicts {
     /// Only a packet's first step counts.
-    pub fn left(&mut self, mark: usize, sender: End) {
+    pub fn left(&mut self, (mark, sent): (usize, &Sent), sender: End) {
+        if (sent.side, sent.step) == (Side::Client, Step::Open) {
+            let oldest = self.openers.entry(sent.connection).or_insert(sender.version);
+            *oldest = sender.version.min(*oldest);
+        }
         self.senders.entry(mark).or_insert(sender);
+    }
+
+    /// The oldest config by which a host has sent this connection's SYN.
+    pub fn oldest_opener(&self, connection: usize) -> Option<Version> {
+        self.openers.get(&connection).copied()
     }
 
     pub fn arrived(

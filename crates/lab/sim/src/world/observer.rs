@@ -175,7 +175,7 @@ impl World {
         let vm =
             [connection.client, connection.callee.and_then(|it| it.party)][sent.side as usize]?;
         let version = self.checks.order.held(host, vm.tenant)?;
-        self.checks.verdicts.left(mark, End { vm, host, version });
+        self.checks.verdicts.left((mark, sent), End { vm, host, version });
         Some(())
     }
 
@@ -225,7 +225,8 @@ impl World {
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
         let connection = &self.guests.connections[sent.connection];
-        if !is_balanced(connection) && reopens(packet, sent, connection, &self.history) {
+        let held = checks.verdicts.oldest_opener(sent.connection);
+        if !is_balanced(connection) && reopens((packet, sent, held), connection, &self.history) {
             self.guests.reopen(packet.mark);
         }
         let sent = self.guests.sent[packet.mark];
