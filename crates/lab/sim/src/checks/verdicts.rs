@@ -1,10 +1,7 @@
 //! A packet in either direction passes only while the config allows its connection at both ends: by the
 //! sender's version when it left, and by the receiver's when it came.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddrV4,
-};
+use std::collections::BTreeMap;
 
 use meshgate_model::{ObjectRef, Version};
 
@@ -35,8 +32,6 @@ pub struct Verdicts {
     senders: BTreeMap<usize, End>,
     /// By connection.
     openers: BTreeMap<usize, Version>,
-    /// The tuples for which a server's host has opened a flow, whether or not its guest was there.
-    opened: BTreeSet<(ObjectRef, Protocol, SocketAddrV4, SocketAddrV4)>,
 }
 
 impl Verdicts {
@@ -103,15 +98,7 @@ impl Verdicts {
             let version = client.version.max(server.version);
             let [client, server] = [client, server].map(|it| Some(End { version, ..it }));
             require!(allows(client, cloud, may_call), "stale-sender", "{}", denied(client));
-            let is_open = server.is_some_and(|it| {
-                !self.opened.insert((it.vm, packet.protocol, packet.from, packet.to))
-            });
-            require!(
-                is_open || allows(server, cloud, may_answer),
-                "stale-receiver",
-                "{}",
-                denied(server)
-            );
+            require!(allows(server, cloud, may_answer), "stale-receiver", "{}", denied(server));
         }
         match sent.side {
             Side::Server if paths::is_routed(connection.to) => {
