@@ -95,8 +95,10 @@ def demo(cluster):
     connection.project_cleanup(dry_run=False)
     assert [left.name for left in network.networks()] == ["public"]
     assert [left.name for left in network.security_groups()] == ["default"]
+    connection.close()  # Left to the collector, this can deadlock in the start of a thread.
 
 
 @pytest.fixture
 def admin(cluster):
-    return cluster.connect("meshgate-admin")
+    with cluster.connect("meshgate-admin") as connection:
+        yield connection

@@ -19,3 +19,5 @@ Such a flow gives way to a late table's until it has had a segment, or it would 
 A report that is lost or slower than the store's write has the same effect. Expected to fail: `a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too`.
 
 **The simulator keeps its excuse.** Without it, about 100 of 1,872 seeds still gave a repeated SYN another port. In the four that were read, a gateway's report was missing or later than the term.
+
+The excuse also covers a host that is behind, and presumes a run to be its port's first (seed 5000011000105 at 36fdad74). It opens TCP under a term that has since ended, and cannot know that.

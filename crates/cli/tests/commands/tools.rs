@@ -71,6 +71,23 @@ fn trace_explains_each_kind_of_trip_and_changes_nothing() {
 }
 
 #[test]
+fn a_trace_goes_by_a_gateway_that_serves() {
+    let cloud = Cloud::up("--hosts 2 --gateways 2 --store-replicas 1");
+    build_network(&cloud);
+    cloud.attach("web", "host-1");
+    let inbound = "trace 203.0.113.1 web --tcp 80";
+    eventually("a trace arrives", || cloud.run(inbound).code == Some(0));
+    for gateway in ["gateway-0", "gateway-1"] {
+        for trace in [inbound, "trace web 203.0.113.1 --tcp 443"] {
+            eventually("all is well", || !cloud.run("status").out.contains("PROBLEM"));
+            cloud.signal(gateway, Signal::STOP);
+            cloud.run(trace).expect(0, &[]);
+            cloud.signal(gateway, Signal::CONT);
+        }
+    }
+}
+
+#[test]
 fn a_connection_is_listed_captured_and_survives_an_evacuation() {
     let cloud = Cloud::up("--hosts 3 --store-replicas 1");
     build_network(&cloud);

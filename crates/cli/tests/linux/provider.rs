@@ -215,6 +215,14 @@ fn guests_on_a_flat_network_talk_with_its_physical_machines_through_their_firewa
         .try_call(Request::post(format!("/v2.0/ports/{}/bindings", id(&guest.port)), &binding));
     assert!(refusal.unwrap_err().contains("lacks the physical network lab"));
 
+    site.cloud.fleet.run("ip link set host-0 down");
+    let port = id(&guest.port);
+    for words in [format!("{port} {FAR} --tcp 80"), format!("{ROUTER} {port} --tcp {OPEN_PORT}")] {
+        eventually("a trace says so", || trace(words.clone()).contains("no_physical_network"));
+    }
+    site.cloud.fleet.run("ip link set host-0 up");
+    eventually("it is back", || !trace(format!("{port} {FAR} --tcp 80")).contains("DROPPED"));
+
     let open = [guest.call(FAR, router).0];
     ["store-0", "host-0"].into_iter().for_each(|name| site.cloud.kill(name));
     site.cloud.restart("host-0");

@@ -77,7 +77,7 @@ impl View<'_> {
         // A filter's flow with the outside has for its peer the VM whose address it has.
         let is_filters = || {
             let owner = tenant.port_with(peer.network(), flow.sent_by(Side::Vm).source);
-            owner.is_some_and(|it| it.id() == peer.id())
+            peer.id() != self.id && owner.is_some_and(|it| it.id() == peer.id())
         };
         peer.network() == self.port.network && !flow.turns_at_router
             || tenant

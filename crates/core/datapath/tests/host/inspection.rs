@@ -54,6 +54,19 @@ fn a_trace_names_the_rules_and_the_router_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_trace_follows_a_guest_whose_move_has_yet_to_be_activated() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    crate::patience::resume(&mut world, vm, 1);
+    let query = from(vm, "203.0.113.9");
+    let passed_on = TraceOutcome::Tunnelled { host: host_ref(1).id, next: query };
+    assert_eq!(trace(&world, 0, &query).outcome, passed_on);
+    let onward = trace(&world, 1, &query).outcome;
+    assert!(matches!(onward, TraceOutcome::Tunnelled { next, .. } if next != query), "{onward:?}");
+}
+
+#[test]
 fn flows_are_listed_with_their_translations() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

@@ -27,6 +27,24 @@ fn a_paused_guest_needs_nothing_from_the_hosts_that_it_has_left() {
     }
 }
 
+#[test]
+fn the_process_of_a_move_that_was_called_off_takes_no_table_at_a_later_binding() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.start_incoming(vm, 1);
+    world.wait(1_000);
+    world.hosts[1].hypervisor.end_unseen(vm);
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.edit(|cloud| {
+        cloud.bind(vm, 1);
+        cloud.runs_on.insert(vm, 0);
+    });
+    world.wait(3_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    crate::patience::resume(&mut world, vm, 1);
+    assert_intact(&mut world, vm, &all);
+}
+
 /// The move is activated too early and taken back, and the same process then gets the guest after all.
 #[test]
 fn a_table_that_was_taken_before_its_guest_came_is_taken_again_if_the_port_has_been_away() {

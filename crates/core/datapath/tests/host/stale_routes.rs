@@ -140,3 +140,20 @@ fn replies_end_with_the_route_that_their_connection_was_opened_by() {
         }
     }
 }
+
+#[test]
+fn a_vm_that_was_its_own_next_hop_gets_no_answer_after_that_route_is_gone() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| {
+        cloud.delete(Cloud::INGRESS);
+        cloud.allow_pair(vm, "10.9.0.0/16");
+        cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.5");
+    });
+    let call = world.packet(vm, "10.9.0.2:80", Kind::Udp);
+    world.send(vm, &call);
+    let answer = call.reply(Kind::Udp);
+    assert!(world.send(vm, &answer).is_some());
+    world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+    assert_eq!(world.send(vm, &answer), None);
+}

@@ -111,6 +111,10 @@ impl World {
         vm: ObjectRef,
         bytes: &[u8],
     ) -> Option<Verdict> {
+        // A late answer to a health check has the wrong MAC, so the host corrects that guest's cache.
+        if self.scenario.fleet.kind == Kind::Balancers && segment::is_arp(bytes) {
+            return Some(Ok(()));
+        }
         let mark = segment::mark_of(bytes);
         if mark.is_none() && !segment::is_arp(bytes) || self.scenario.fleet.kind != Kind::Segments {
             return None;

@@ -72,6 +72,11 @@ impl Hypervisor {
         Some(process.guest)
     }
 
+    /// An agent watches no process of a port that is not placed on its host.
+    pub fn end_unseen(&mut self, vm: ObjectRef) {
+        self.processes.remove(&vm);
+    }
+
     pub fn end(&mut self, vm: ObjectRef) {
         if let Some(Process { guest, .. }) = self.processes.remove(&vm) {
             self.ended.push((vm, guest.run.filter(|it| it.start != Start::Unknown)));

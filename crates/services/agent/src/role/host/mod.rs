@@ -414,6 +414,9 @@ impl Inspect for HostShell {
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace {
         let mut trace = self.host.trace(query, now);
+        if let Some(wire) = self.host.wire_in(query, &trace.outcome) {
+            self.vms.physical.check_trace(wire, &mut trace);
+        }
         self.vms.proxy.iter().for_each(|proxy| proxy.check_trace(&mut trace, now));
         self.vms.check_trace(query, trace)
     }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use meshgate_datapath::{DropReason, PhysicalNetwork, Wire};
 use meshgate_sys::tun;
-use meshgate_wire::offload::Framing;
+use meshgate_wire::{
+    admin::{Trace, TraceOutcome, TraceStep},
+    offload::Framing,
+};
 use mio::Registry;
 
 use crate::net::{Device, DeviceFile, Outbound, Source, physical_filter::PhysicalFilter};
@@ -105,6 +108,16 @@ impl PhysicalDevices {
 
     pub fn file(&self, network: PhysicalNetwork) -> Option<&Arc<DeviceFile>> {
         Some(&self.devices.iter().find(|it| it.0 == network)?.1.as_ref()?.file)
+    }
+
+    /// Ends a trace that uses this wire in a drop, if its device is missing.
+    pub fn check_trace(&self, wire: Wire, trace: &mut Trace) {
+        if self.file(wire.network).is_none() {
+            let detail = "this host's device for the physical network is down or gone".to_owned();
+            trace.steps.push(TraceStep { stage: "device".into(), detail, object: None });
+            let reason = DropReason::NoPhysicalNetwork.name().to_owned();
+            trace.outcome = TraceOutcome::Dropped { reason };
+        }
     }
 
     pub fn send(

@@ -12,6 +12,7 @@ use axum::{
     Json,
     extract::{Request, State},
 };
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meshgate_model::{HostId, HostRole, ObjectRef};
 use meshgate_neutron::{
     Error,
@@ -33,6 +34,8 @@ const MAX_HOPS: usize = 8;
 
 const MAX_BODY_BYTES: usize = 4 << 10;
 const AGENT_TIME: Duration = Duration::from_secs(3);
+
+const OUT_OF_SERVICE: &str = "out_of_service";
 
 /// A project's traces take turns, and each begins with this wait.
 const TENANTS_PAUSE: Duration = Duration::from_millis(100);
@@ -124,11 +127,7 @@ impl Server {
         let packet = TraceQuery { entry: entry_without_nat(view, packet.entry)?, ..packet };
         let (mut hops, mut next) = (Vec::new(), Some((first_agent(view, packet.entry)?, packet)));
         while let Some((id, packet)) = next.take() {
-            let retired = || {
-                Error::conflict("HostRetired", "The packet goes to a host that has been retired.")
-            };
-            let agent = view.hosts().find(|it| it.0 == id).ok_or_else(retired)?.1.name.clone();
-            let mut trace = self.ask(view, (id, &agent), packet).await?;
+            let (id, agent, mut trace) = self.ask_or_fail_over(view, id, packet).await?;
             // That a gateway refuses a source would show a tenant which addresses the hosts have.
             if project.is_some() && packet.entry == TraceEntry::Outside && trace.steps.is_empty() {
                 let source = Some(if packet.destination.is_ipv4() {
@@ -160,6 +159,34 @@ impl Server {
             }
         }
         Ok(hops)
+    }
+
+    /// Hosts and routers leave a gateway that is silent or out of service, so a trace does too.
+    async fn ask_or_fail_over(
+        &self,
+        view: &View,
+        id: HostId,
+        packet: TraceQuery,
+    ) -> Result<(HostId, String, Trace), Error> {
+        let retired =
+            || Error::conflict("HostRetired", "The packet goes to a host that has been retired.");
+        let agent = view.hosts().find(|it| it.0 == id).ok_or_else(retired)?.1;
+        let serves = |trace: &Trace| !matches!(&trace.outcome, TraceOutcome::Dropped { reason } if reason == OUT_OF_SERVICE);
+        let first = self.ask(view, (id, &agent.name), packet).await;
+        if agent.role == HostRole::Gateway && !first.as_ref().is_ok_and(serves) {
+            let mut others = FuturesUnordered::from_iter(
+                connected_gateways(view).filter(|it| it.0 != id).map(async |(id, name)| {
+                    let trace = self.ask(view, (id, name), packet).await.ok().filter(serves)?;
+                    Some((id, name.to_owned(), trace))
+                }),
+            );
+            while let Some(answer) = others.next().await {
+                if let Some(answer) = answer {
+                    return Ok(answer);
+                }
+            }
+        }
+        Ok((id, agent.name.clone(), first?))
     }
 
     async fn ask(
@@ -209,6 +236,11 @@ fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error
     }
 }
 
+fn connected_gateways(view: &View) -> impl Iterator<Item = (HostId, &str)> {
+    let gateways = view.hosts().filter(|it| it.1.role == HostRole::Gateway);
+    gateways.filter(|it| view.is_present(it.0)).map(|(id, it)| (id, it.name.as_str()))
+}
+
 fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
     match entry {
         TraceEntry::Vm { port }
@@ -224,8 +256,7 @@ fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
             Ok(binding.ok_or_else(unbound)?.host.id)
         }
         TraceEntry::Outside => {
-            let gateway =
-                view.hosts().find(|(id, it)| it.role == HostRole::Gateway && view.is_present(*id));
+            let gateway = connected_gateways(view).next();
             gateway.map(|(id, _)| id).ok_or_else(|| Error::unavailable("No gateway is connected."))
         }
         _ => Err(Error::invalid("entry", "a trace starts from 'vm' or from 'outside'")),
