@@ -14,8 +14,8 @@ mod member;
 use std::net::IpAddr;
 
 pub use member::SOURCE_PORTS;
-use meshgate_model::{Balancer, Id, Mac};
-use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
+use meshgate_model::{Balancer, Id, Mac, Member};
+use meshgate_wire::packet::{Ethernet, PacketMeta, Transport, protocol};
 
 use super::{CtState, Plan, Rejection, View, conntrack::Packet, route};
 use crate::{
@@ -43,6 +43,30 @@ pub fn from_vm<'a>(
     let mut balancers = view.tenant.balancers.as_ref()?.with_vip(called);
     let (id, _) = balancers.find(|(_, it)| view.tenant.leads_to_vip(start, it, called))?;
     Some(client::request(view, id, meta, packet, on_tuple))
+}
+
+/// A member that sees its clients' addresses answers them with what looks like a call of its own. While such
+/// flows may be missing, its socket must not open one: that would leave by another address, and hold the client's tuple.
+#[inline]
+pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    let key = flow.sent_by(Side::Vm);
+    let may_lack = view.may_lack_picks && view.now < view.knows_balanced_from;
+    let Some(balancers) = view.tenant.balancers.as_ref().filter(|_| may_lack) else {
+        return Ok(());
+    };
+    let is_served = |member: &Member| {
+        (member.address, member.protocol_port) == (key.source, key.source_port)
+            && balancers
+                .listeners_of(member.pool)
+                .any(|it| it.balancer.keeps_source && it.listener.protocol == key.protocol)
+    };
+    let members = || balancers.members_of(view.id).into_iter();
+    match key.protocol == protocol::UDP
+        && members().filter_map(|it| balancers.member(it)).any(is_served)
+    {
+        true => Err(DropReason::Unconfirmed),
+        false => Ok(()),
+    }
 }
 
 /// The same for a later fragment.

@@ -10,6 +10,7 @@ mod late_flows;
 mod least_connections;
 mod limits;
 mod monitors;
+mod streams;
 
 use std::collections::BTreeMap;
 
