@@ -3,6 +3,7 @@
 
 inbound:  one of two gateways is rebooting during a restore, and so is out of service for 20 minutes. In the
           control it is back before.
+outbound: the gateway that an idle host has used last is dead. In the control the other one is.
 migrated: a guest has resumed on the host of its prepared binding. In the control that is activated.
 unplugged: a host's device for a provider network is down. In the control it is up.
 """
@@ -22,7 +23,7 @@ def verdict(lab, source, target, address=None):
     if arrived < 10:
         raise Incomplete(f"only {arrived} of 10 datagrams arrive")
     failed = sum(it.returncode != 0 for it in traces)
-    return failed, f"10 of 10 datagrams arrive; {failed} of 3 traces fail: {traces[-1].stdout.splitlines()[-1:]}"
+    return failed, f"10 of 10 datagrams arrive; {failed} of 3 traces fail: {traces[-1].said[-100:]}"
 
 
 def guest_of(lab):
@@ -48,6 +49,16 @@ def beside_a_gateway_that_is_out():
 def inbound():
     lab, guest, address = beside_a_gateway_that_is_out()
     return verdict(lab, OUTSIDE, guest, address)
+
+
+def outbound():
+    lab = Lab(hosts=1, gateways=2)
+    guest = guest_of(lab)
+    require(lambda: send(guest, OUTSIDE), "a datagram to the outside")
+    time.sleep(3)
+    used = lab.ask(f"trace {guest.port} {OUTSIDE.ip} --udp 7000")["hops"][-1]["agent"]
+    lab.cloud.kill(next(it for it in lab.cloud.gateways if (it == used) != CONTROL))
+    return verdict(lab, guest, OUTSIDE)
 
 
 def migrated():
