@@ -39,7 +39,7 @@ pub fn boot(new: NatTable, cx: &mut Context) {
 pub fn keep_last_life(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     if cx.serving().is_some_and(|it| it.is_booted && it.past.datagrams == Coverage::Whole) {
         let kept = flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP);
-        import(kept.map(Flow::after_boot), cx);
+        import(kept.map(Flow::after_boot), drop, cx);
     }
 }
 
@@ -83,8 +83,13 @@ pub fn remove_datagrams(index: PortIndex, cx: &mut Context) {
 }
 
 /// Takes the table that the attached one lacks, out of all the `flows` that its host has for the port. With `None`, that
-/// host no longer has the table.
-pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone, cx: &mut Context) {
+/// host no longer has the table. It tells `no_room` of each flow that it has to leave out.
+pub fn take(
+    parent: Option<Handover>,
+    flows: impl Iterator<Item = Flow> + Clone,
+    mut no_room: impl FnMut(Flow),
+    cx: &mut Context,
+) {
     let Some((own, lacked)) = cx.ownership().table.and_then(|it| Some((it, it.past.lacks?))) else {
         return;
     };
@@ -94,7 +99,8 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone,
         true => Flow { run: RunTag::of(own.run), ..flow },
         false => lineage.foreign(flow),
     };
-    let refused = import(flows.clone().filter(|it| !it.belongs_to_run()).map(adopt), cx);
+    let refused =
+        import(flows.clone().filter(|it| !it.belongs_to_run()).map(adopt), &mut no_room, cx);
     // What was copied ahead of its other flows is then all that is left of them.
     if parent.is_none() {
         succeed(lacked.run, cx);
@@ -102,7 +108,7 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone,
     let is_taken = |parent: &Handover| {
         let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
         let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
-        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), cx).max(refused)
+        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), no_room, cx).max(refused)
             < Refused::Translation
     };
     // A flow that found no room is later than any of an older table, which must not stand in for it.
@@ -143,7 +149,7 @@ pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     let has_booted = cx.serving().is_some_and(|it| it.is_booted && it.child.is_none());
     let lineage = cx.ownership().lineage();
     let others = flows.filter(|it| !it.belongs_to_run()).map(|it| lineage.foreign(it));
-    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx);
+    import(others.map(|it| if has_booted { it.after_boot() } else { it }), drop, cx);
 }
 
 /// Call it before taking the whole past from the run's own parent. What that has not listed has ended since an earlier visit.
@@ -151,7 +157,11 @@ pub fn forget_earlier_visits(cx: &mut Context) {
     // A flow that a peer has opened before the run was reported has the tag of the binding.
     let (lineage, binding) = (cx.ownership().lineage(), RunTag::of(cx.ownership().holds.0));
     let is_current = |it: &Flow| lineage.origin(it) != Origin::Other || it.run == binding;
-    cx.host.flows.retain(cx.index, |it| it.belongs_to_run() || is_current(it));
+    // Datagrams do not show that they begin anew, so the run may have taken such a flow up. Only its timer ends it.
+    let is_plain_datagram = |it: &Flow| it.protocol() != protocol::TCP && !it.is_translated();
+    cx.host
+        .flows
+        .retain(cx.index, |it| it.belongs_to_run() || is_current(it) || is_plain_datagram(it));
 }
 
 /// The worst that has found no room.
@@ -164,7 +174,11 @@ enum Refused {
 }
 
 /// Puts flows into the port's table, behind its own.
-fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> Refused {
+fn import(
+    flows: impl Iterator<Item = Flow>,
+    mut no_room: impl FnMut(Flow),
+    cx: &mut Context,
+) -> Refused {
     let (mut refused, lineage) = (Refused::Nothing, cx.ownership().lineage());
     for flow in flows {
         let flow = flow.with_lease_flipped(cx.host.now, cx.host.uptime);
@@ -173,6 +187,7 @@ fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> Refused {
             cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, lineage, cx.host.now)
         {
             cx.emit(Effect::CountDrop(reason));
+            no_room(flow);
             let is_translation = flow.belongs_to_run() || flow.is_translated_datagram();
             refused =
                 refused.max(if is_translation { Refused::Translation } else { Refused::Flow });

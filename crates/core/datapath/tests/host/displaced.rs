@@ -130,6 +130,23 @@ fn a_vm_that_moves_to_a_full_table_keeps_its_connections() {
     meshgate_testkit::expect_failure("a-move-to-a-full-table", || assert!(are_kept));
 }
 
+#[test]
+fn connections_that_found_no_room_at_a_move_go_on_once_there_is_some() {
+    let mut world = World::new();
+    shrink_table(&mut world, 1, 1_024);
+    let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.vm(2, "10.0.0.7");
+    let calls = [SERVER, "10.0.0.7:80"].into_iter().cycle().take(500);
+    let all = Vec::from_iter(calls.map(|to| world.connect(vm, to, TCP).unwrap()));
+    (0..600).for_each(|_| _ = world.connect(other, "10.0.0.5:9", UDP).unwrap());
+    world.move_to(vm, 1);
+    world.wait(2_000);
+    assert!(all.iter().any(|it| world.is_dead(it)));
+    world.wait(200_000);
+    world.arrived.clear();
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
 /// The crowd's flows have been idle for so long.
 fn keeps_its_flows_beside_a_crowd(idle: u64) -> bool {
     let mut world = World::new();

@@ -735,3 +735,26 @@ fn a_flow_of_an_earlier_visit_leads_no_segment_to_its_peer() {
         assert_eq!(world.send(vm, &segment).unwrap().0, new.into());
     }
 }
+
+/// The guest boots on host 1, which is cut off from host 0, and comes back. A new socket then has an old one's tuple.
+#[test]
+fn a_late_table_ends_no_stream_that_its_guest_has_taken_up_from_an_earlier_visit() {
+    let mut world = World::new();
+    let (vm, peer) = (world.vm(0, "10.0.0.5"), world.vm(2, "10.0.0.6"));
+    world.edit(|cloud| {
+        cloud.port(peer).port_security = false;
+        cloud.delete(Cloud::INGRESS);
+    });
+    let stream = world.connect(vm, "10.0.0.6:80", UDP).unwrap();
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) > 1), false));
+    world.cloud.bind(vm, 1);
+    world.power_on(vm);
+    world.publish();
+    world.wait(2_000);
+    world.move_to(vm, 0);
+    world.wait(2_000);
+    assert!(world.works(&stream));
+    world.network = Box::new(|_| (1, false));
+    world.wait(3_000);
+    assert!(world.server_speaks(&stream));
+}
