@@ -34,20 +34,6 @@ impl Leftovers {
         }
     }
 
-    /// The repeated SYN's flow gives way, and the guest's next repeat leaves as the first did.
-    pub fn on_recall(first: &super::Translation, cx: &mut Context) {
-        let flow = first.flow(cx.index, cx.host.now);
-        let held = cx.host.flows.find(cx.index, &flow.original, cx.host.now);
-        let is_repeat =
-            |it: &Flow| it.opening == flow.opening && !it.proto.has_answered(Side::Peer);
-        if let Some(held) =
-            held.filter(|it| first.is_handshake() && cx.serving().is_some() && is_repeat(&it.flow))
-        {
-            cx.host.flows.remove(held);
-            recall([flow], cx);
-        }
-    }
-
     /// For an active port.
     pub fn poll(&mut self, expects_parent: bool, cx: &mut Context) {
         let Some(table) = cx.serving().filter(|_| cx.config.is_some_and(Port::is_public)) else {
