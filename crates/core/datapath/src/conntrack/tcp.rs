@@ -273,7 +273,7 @@ impl ProtoState {
     /// again. Silence does not show that, since the answer may only be late. A server that follows
     /// RFC 1337 ignores resets in TIME_WAIT.
     pub fn is_tuple_busy(self) -> bool {
-        self.has(CHALLENGED) && !self.has(PEER_ANSWERED)
+        self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
     }
 
     /// Adds what another host saw of the same connection. Each sequence number comes from the copy
