@@ -16,3 +16,8 @@
 
 **What remains, and why.** If the gateways have lost the record too, no node knows the old ports, and row 79 forbids waiting for the store's fresh range or for 3 minutes. The same goes for a socket that is opened within a round trip of the boot.
 Expected to fail: `an_evacuated_guest_gets_no_public_port_that_every_gateway_has_forgotten`.
+
+**Two more ways were weighed, and not built.**
+
+- Such a boot could put its first sockets on the spare range. But a VM that has been through one such boot has its oldest streams there, and the next would hit them with 1 in 128 where it now has 1 in 512. No choice that needs no memory does better than chance.
+- It could ask the store for fresh ranges, without waiting for them. After a power cut every VM would do so at once, and hold its old ranges for 4 minutes beside the new. Routers would take further public addresses, or leave VMs with their spares alone. It would not help while the store is down.
