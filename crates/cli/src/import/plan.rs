@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use meshgate_neutron::import::{self, Attributes, Batch, Held, Step, without};
+use meshgate_neutron::import::{self, Attributes, Batch, Held, Standing, Step, without};
 use serde_json::Value;
 
 use super::kinds::{
@@ -135,7 +135,28 @@ pub fn import<'a>(
     opening.into_iter().chain(leaving).for_each(|(project, steps)| plan.add(project, steps));
     projects.iter().for_each(|project| plan.begin(project));
     after.into_iter().flatten().for_each(|(project, steps)| plan.add(project, steps));
+    note_outdated(&mut plan.batches, source, inventory, projects);
     plan.batches
+}
+
+/// Only a project that an earlier import has given a policy can end a share.
+fn note_outdated(
+    batches: &mut [Batch<'_>],
+    source: &Source,
+    inventory: &Inventory,
+    projects: &BTreeSet<&str>,
+) {
+    let is_outdated = |(id, held): &(&String, &import::Project)| {
+        !projects.contains(id.as_str())
+            && (!matches!(held.standing, Standing::Whole | Standing::WithLosses)
+                || source.projects.get(*id).is_none_or(|it| it.digest() != held.digest))
+    };
+    let outdated = Vec::from_iter(inventory.iter().filter(is_outdated).map(|it| it.0.clone()));
+    let sharers = inventory.iter().filter(|it| it.1.resources.iter().any(|it| it.kind == POLICIES));
+    let sharers = BTreeSet::from_iter(sharers.map(|it| it.0));
+    for batch in batches.iter_mut().filter(|it| sharers.contains(&it.holder)) {
+        batch.outdated.clone_from(&outdated);
+    }
 }
 
 /// Deletes all that was imported. All projects let go of one level before any deletes the level below.
@@ -337,7 +358,12 @@ impl<'a> Plan<'a> {
                 }
                 _ => {
                     let (project, holder) = (project.to_owned(), holder.to_owned());
-                    self.batches.push(Batch { project, holder, steps: vec![step] });
+                    self.batches.push(Batch {
+                        project,
+                        holder,
+                        steps: vec![step],
+                        outdated: Vec::new(),
+                    });
                     self.bytes = bytes;
                 }
             }

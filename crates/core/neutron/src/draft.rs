@@ -89,7 +89,8 @@ impl Draft {
         let (savepoint, steps) = (self.savepoint(), Steps::from_now());
         self.logged.clear();
         self.unsettled.clear();
-        let mut edit = Edit { draft: self, cloud, claims, is_import: false, steps };
+        let (is_import, outdated) = Default::default();
+        let mut edit = Edit { draft: self, cloud, claims, is_import, outdated, steps };
         let result = work(&mut edit).and_then(|done| edit.settle().map(|()| done));
         if result.is_err() {
             self.roll_back(savepoint);
@@ -157,6 +158,8 @@ pub struct Edit<'a> {
     pub claims: &'a mut dyn Claims,
     /// An import grants no NAT ranges. For those a router might take an address that Neutron has given out.
     pub(crate) is_import: bool,
+    /// See [`Batch::outdated`](crate::import::Batch::outdated).
+    pub(crate) outdated: Vec<String>,
     /// The work that it has taken.
     pub(crate) steps: Steps,
 }

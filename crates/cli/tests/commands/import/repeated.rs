@@ -259,3 +259,26 @@ fn a_router_whose_vms_need_more_public_addresses_than_are_free_is_a_loss() {
     });
     both.import("--dry-run").expect(1, &["crowded_routers (1)"]);
 }
+
+#[test]
+fn a_share_ends_only_beside_users_that_neutron_has_too() {
+    let both = Move::new();
+    both.import("").expect(0, &[]);
+    let network = both.named("networks", "red")["id"].take();
+    let shares = || both.list("rbac-policies").iter().any(|it| it["object_id"] == network);
+    let own = json!({"network_id": network, "project_id": both.project("blue")});
+    let own = json!({"id": both.cloud.create("port", own)});
+    both.neutron.edit("rbac-policies", |rows| rows.retain(|it| it["object_id"] != network));
+    both.import("").expect(1, &["uses it"]);
+    both.cloud.call_for_status(Request::delete(url("ports", &own)), "admin");
+
+    // Neutron no longer has the guest's port, but this run would leave it here.
+    let all = both.neutron.edit("ports", |rows| rows.clone());
+    both.neutron.edit("ports", |rows| rows.retain(|it| !is_named(it, "blue-abroad")));
+    both.import(&format!("--project {}", both.project("red"))).expect(1, &["uses it"]);
+    assert!(shares());
+
+    both.neutron.edit("ports", |rows| *rows = all);
+    both.import("").expect(0, &[]);
+    assert!(!shares());
+}

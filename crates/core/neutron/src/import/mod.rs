@@ -40,6 +40,9 @@ pub struct Batch<'a> {
     pub holder: String,
     /// In order.
     pub steps: Vec<Step<'a>>,
+    /// The imported projects that differ from Neutron's and that this run leaves so. No share of theirs is ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outdated: Vec<String>,
 }
 
 /// One part of a [`Batch`].

@@ -43,7 +43,9 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
     let caller = &caller(batch);
     edit.require_format(Format::THIRD, "import", caller)?;
     edit.bootstrap(&batch.holder)?;
-    edit.is_import = true;
+    if !edit.is_import {
+        (edit.is_import, edit.outdated) = (true, batch.outdated.clone());
+    }
     let with = |edit: &mut Edit<'_>, uuid: Uuid, work: fn(&mut Edit<'_>, &Caller, Id) -> _| {
         edit.imported_id(uuid).map_or(Ok(()), |id| work(edit, caller, id))
     };

@@ -1,6 +1,6 @@
 //! A share cannot be taken from a project that uses it.
 
-use meshgate_model::{Id, ObjectRef, TenantId};
+use meshgate_model::{Id, TenantId};
 
 use crate::{
     Edit, Error, Resource, Shared, Tenant, directory,
@@ -12,8 +12,7 @@ use crate::{
 /// Fails if some project needs the policy `old`, which this write has deleted or given another target.
 pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
     let Policy { resource, access, ref target, .. } = *old;
-    // Neutron has ended that share already. Whoever still uses the resource there got it from an admin.
-    if edit.is_import || edit.grants(resource, access, EVERYONE) {
+    if edit.grants(resource, access, EVERYONE) {
         return Ok(());
     }
     let uuid = edit.uuid(resource);
@@ -62,47 +61,67 @@ fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
 /// The project whose tenant is `guest`, if it uses a resource in the way that `policy` allows.
 fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
     let at = edit.object_ref(policy.resource);
-    let at_home = |uses: &dyn Fn(&Tenant) -> bool| {
-        edit.tenant(guest).filter(|it| uses(it)).map(|it| it.head().project.clone())
+    let among = |tenant: &Tenant, users: Vec<Id>| {
+        users
+            .into_iter()
+            .find(|&id| !is_in_neutron(edit, tenant, id))
+            .map(|id| tenant.project_of(id).to_owned())
     };
-    let has_own_rule = |home: &Tenant| {
-        home.copy_of(at).is_some_and(|it| home.find::<Rule>(Key::RemoteGroup(it)).next().is_some())
+    let ports = |holder: &Tenant, fits: &dyn Fn(&Port) -> bool| {
+        let own = holder.find::<Port>(Key::Guest(guest)).filter(|(_, port)| fits(port));
+        among(holder, own.map(|it| it.0).collect())
     };
+    let at_home = |users: &dyn Fn(&Tenant) -> Vec<Id>| {
+        let home = edit.tenant(guest)?;
+        among(&home, users(&home)).map(|_| home.head().project.clone())
+    };
+    let rules = |home: &Tenant| {
+        let rules =
+            home.copy_of(at).into_iter().flat_map(|it| home.find::<Rule>(Key::RemoteGroup(it)));
+        rules.map(|it| it.0).collect()
+    };
+    let parts = |home: &Tenant| home.ids(Key::PartOf(at)).collect();
     match (edit.resource(at.id)?, policy.access) {
         (_, Access::External) => at_home(&|home| {
-            home.all::<Router>().any(|(_, it)| it.gateway.is_some_and(|it| it.network == at))
-                || home.ids(Key::PartOf(at)).next().is_some()
-                || home.all::<FloatingIp>().any(|(_, it)| it.public.network == at)
-        }),
-        (Resource::Network(_), _) => with_port(edit, guest, |port| port.object.network == at.id),
+            let routers =
+                home.all::<Router>().filter(|it| it.1.gateway.is_some_and(|it| it.network == at));
+            let floating = home.all::<FloatingIp>().filter(|it| it.1.public.network == at);
+            routers.map(|it| it.0).chain(floating.map(|it| it.0)).collect()
+        })
+        .or_else(|| at_home(&parts)),
+        (Resource::Network(_), _) => ports(edit, &|port| port.object.network == at.id),
         (Resource::QosPolicy(_), _) => {
             crate::sharing::qos::find_user(edit, at.id, |tenant, user| {
-                Some(tenant.project_of(user))
-                    .filter(|it| directory::tenant_id(it) == guest)
-                    .map(String::from)
+                among(tenant, vec![user]).filter(|it| directory::tenant_id(it) == guest)
             })
         }
-        (Resource::AddressGroup(_), _) => at_home(&has_own_rule),
+        (Resource::AddressGroup(_), _) => at_home(&rules),
         (Resource::Group(_), _) => {
-            let has_own_port = |home: &Tenant| {
-                let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
-                ports.any(|(_, port)| port.common.project.is_empty())
+            let own_ports = |home: &Tenant| {
+                let ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
+                ports.filter(|(_, port)| port.common.project.is_empty()).map(|it| it.0).collect()
+            };
+            let abroad = |holder: &Tenant| {
+                ports(holder, &|port| {
+                    security::as_given(port)
+                        .object
+                        .groups
+                        .iter()
+                        .any(|&it| holder.original(it) == at)
+                })
             };
             let holders = edit.with_others(edit.cloud.tenants_concerning(guest));
-            at_home(&|home| has_own_port(home) || has_own_rule(home))
-                .or_else(|| holders.iter().find_map(|it| with_member(it, guest, at)))
+            (at_home(&own_ports).or_else(|| at_home(&rules)))
+                .or_else(|| holders.iter().find_map(abroad))
         }
-        _ => at_home(&|home| home.ids(Key::PartOf(at)).next().is_some()),
+        _ => at_home(&parts),
     }
 }
 
-fn with_member(holder: &Tenant, guest: TenantId, group: ObjectRef) -> Option<String> {
-    with_port(holder, guest, |port| {
-        security::as_given(port).object.groups.iter().any(|&it| holder.original(it) == group)
-    })
-}
-
-fn with_port(holder: &Tenant, guest: TenantId, fits: impl Fn(&Port) -> bool) -> Option<String> {
-    let (_, port) = holder.find::<Port>(Key::Guest(guest)).find(|(_, port)| fits(port))?;
-    Some(port.common.project.clone())
+/// Whether this import leaves a resource as Neutron has it. That has ended the share already, so the resource has
+/// let go there, or has its use from an admin.
+fn is_in_neutron(edit: &Edit<'_>, tenant: &Tenant, id: Id) -> bool {
+    edit.is_import
+        && tenant.imported_as(id).is_some()
+        && edit.outdated.iter().all(|it| it != tenant.project_of(id))
 }
