@@ -282,13 +282,18 @@ pub const UNKNOWN: &str = "N/A";
 pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
     let network = view.tenant.get::<crate::state::Network>(port.object.network);
     match () {
-        () if !port.object.up || network.is_some_and(|it| !it.object.up) => "DOWN",
+        () if !is_up(port, network) || network.is_some_and(|it| it.object.is_withheld) => "DOWN",
         () if port.object.router.is_some() => "ACTIVE",
         () if port.object.binding.is_none() => "DOWN",
         () if view.cloud.is_active(view.tenant.object_ref(id), port) => "ACTIVE",
         () if port.object.placed_on().any(|it| view.cloud.is_out_of_sight(it)) => UNKNOWN,
         () => "DOWN",
     }
+}
+
+/// Whether neither a port nor its network is set down.
+pub fn is_up(port: &Port, network: Option<&crate::state::Network>) -> bool {
+    port.object.up && network.is_none_or(|it| it.object.up)
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {

@@ -172,7 +172,8 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let (tenant, trunk) = (view.tenant, view.tenant.get::<Trunk>(id)?);
     let status_of = |id| tenant.get(id).map_or("DOWN", |it| ports::status(view, id, it));
     let is_awaited = |&id: &Id| {
-        tenant.get(id).is_some_and(|it: &Port| it.object.up) && status_of(id) != "ACTIVE"
+        tenant.get(id).is_some_and(|it: &Port| ports::is_up(it, tenant.get(it.object.network)))
+            && status_of(id) != "ACTIVE"
     };
     let status = match status_of(trunk.parent) {
         "ACTIVE" if trunk.subports.iter().any(is_awaited) => "BUILD",
