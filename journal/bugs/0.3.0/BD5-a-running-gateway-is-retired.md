@@ -1,6 +1,9 @@
-# BD5. A running gateway is retired
+# BD5. A running gateway was retired
 
 - **Found by** an outside test of the fixes to the operator's tools.
-- **Seen:** [The known issues](../../../docs/known-issues.md#a-running-gateway-is-retired) say how it shows. It is open.
-- **Cause,** as read in the code: `require_silent` takes having asked no host for silence. A fix was not attempted.
+- **Seen:** `meshgate retire` took a running gateway without `--force`, at a server that missed the relay of that gateway and of every host.
+- **Cause:** `require_silent` took having asked no host for silence.
+- **Fix:** it answers 503 while the gateway or a host is [out of sight](Q5-deaf-api-server.md#what-a-server-may-conclude-from-silence). One exception keeps a dead gateway removable beside a dead relay:
+  no other server hears that relay, and some host has said that it does not hear the gateway.
 - **Test:** the case BD5.
+- **Cost:** while a relay is dead and no host answers, a gateway can be retired only with `--force`.

@@ -1,6 +1,10 @@
 //! A link to each relay: its reports and its agents' requests come in, operators' questions go out.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
@@ -10,6 +14,7 @@ use meshgate_pki::{Credentials, control_name};
 use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::stream::{FromApi, HostLag, MAX_DOWN_BYTES, ToApi, put_message, take_message};
 use meshgate_writer::{Work, Write};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -52,9 +57,11 @@ impl Links {
         engine: &Arc<Engine>,
         tasks: &mut JoinSet<anyhow::Result<()>>,
     ) -> Self {
+        let linked = Arc::default();
         let start = |(index, address): (usize, &String)| {
             let (sender, questions) = mpsc::channel(MAX_QUEUED_QUESTIONS);
-            let link = Link { index, address: address.clone(), engine: engine.clone(), questions };
+            let (address, linked) = (address.clone(), Arc::clone(&linked));
+            let link = Link { index, address, linked, engine: engine.clone(), questions };
             tasks.spawn(link.run(credentials.client_config().into()));
             sender
         };
@@ -119,6 +126,8 @@ impl Links {
 struct Link {
     index: usize,
     address: String,
+    /// The addresses of all this server's working links.
+    linked: Arc<Mutex<BTreeSet<String>>>,
     engine: Arc<Engine>,
     questions: mpsc::Receiver<Question>,
 }
@@ -130,7 +139,9 @@ impl Link {
             match timeout(SILENCE_TIME, self.connect(&tls)).await.context("no answer").flatten() {
                 Ok(stream) => {
                     tracing::info!(relay = self.address, "linked to a relay");
+                    self.linked.lock().insert(self.address.clone());
                     let Err(error) = self.converse(stream).await;
+                    self.linked.lock().remove(&self.address);
                     tracing::warn!(relay = self.address, "lost a relay: {error:#}");
                     self.engine.events.send(Event::LinkLost(self.index)).await?;
                 }
@@ -174,7 +185,10 @@ impl Link {
                     heard = Instant::now();
                     if acknowledge_at <= heard {
                         acknowledge_at = heard + ACKNOWLEDGEMENT_GAP;
-                        timeout(SILENCE_TIME, send(&mut stream, &FromApi::Heard)).await??;
+                        let relays = Vec::from_iter(self.linked.lock().iter().cloned());
+                        for message in [FromApi::Heard, FromApi::Hears { relays }] {
+                            timeout(SILENCE_TIME, send(&mut stream, &message)).await??;
+                        }
                     }
                 }
                 Some((question, id, asker)) = self.questions.recv() => {

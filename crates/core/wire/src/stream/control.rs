@@ -47,6 +47,13 @@ pub enum FromApi {
     /// An operator waits for every agent to confirm this. It only saves time, and has no reply.
     #[schema(5)]
     Hurry(Revision),
+    /// The relays that the server is linked to. It is sent with each [`Heard`](Self::Heard).
+    #[schema(6)]
+    Hears {
+        /// Their addresses, as it was given them.
+        #[schema(1)]
+        relays: Vec<String>,
+    },
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
@@ -135,6 +142,9 @@ pub struct Progress {
     /// Some of the agents that a restore has erased, and that have lately called.
     #[schema(12)]
     pub erased: Vec<String>,
+    /// Each API server here has said which relays it hears, and none hears one that this server does not.
+    #[schema(13)]
+    pub nobody_hears_more: bool,
 }
 
 /// How far one agent has got.

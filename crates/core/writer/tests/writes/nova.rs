@@ -481,15 +481,43 @@ fn a_server_that_hears_only_another_relay_calls_off_no_move() {
     assert!(vm.record().object.prepared.is_some());
 }
 
+/// The server misses a relay, and sees `host` leave the one that it hears.
+fn leave(vm: &mut Vm, host: &str, nobody_hears_more: bool) {
+    vm.rig.servers[0].cache.expect_relays(2);
+    for is_here in [true, false] {
+        let presence = vec![(vm.rig.agent(host), is_here)];
+        vm.progress(Progress { presence, nobody_hears_more, ..Progress::default() });
+    }
+    vm.rig.pass(20_000);
+}
+
 #[test]
 fn a_host_that_leaves_for_a_relay_which_the_server_misses_is_not_called_down() {
+    for (is_relay_dead, status) in [(false, "N/A"), (true, "DOWN")] {
+        let mut vm = Vm::running();
+        leave(&mut vm, "host-0", is_relay_dead);
+        assert_eq!(vm.rig.get("admin", &vm.path)["status"], status);
+    }
+}
+
+#[test]
+fn a_move_to_a_host_that_has_left_is_called_off_only_if_nobody_hears_the_missing_relay() {
+    for is_relay_dead in [false, true] {
+        let mut vm = Vm::running();
+        vm.prepare("host-1");
+        leave(&mut vm, "host-1", is_relay_dead);
+        vm.edit(json!({"binding:host_id": "host-0"}));
+        assert_eq!(vm.record().object.prepared.is_none(), is_relay_dead);
+    }
+}
+
+/// The relay that it hears has no other server, and so says that nobody hears more.
+#[test]
+fn a_host_that_leaves_for_a_server_which_shares_no_relay_with_this_one_is_not_called_down() {
     let mut vm = Vm::running();
-    vm.rig.servers[0].cache.expect_relays(2);
-    let presence = vec![(vm.rig.agent("host-0"), false)];
-    vm.progress(Progress { presence, ..Progress::default() });
-    vm.rig.pass(20_000);
+    leave(&mut vm, "host-0", true);
     let status = vm.rig.get("admin", &vm.path)["status"].take();
-    meshgate_testkit::expect_failure("an-api-server-that-misses-one-relay", || {
+    meshgate_testkit::expect_failure("api-servers-that-share-no-relay", || {
         assert_ne!(status, "DOWN")
     });
 }

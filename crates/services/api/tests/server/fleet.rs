@@ -43,6 +43,7 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
                 match message {
                     FromApi::Hello { .. }
                     | FromApi::Heard
+                    | FromApi::Hears { .. }
                     | FromApi::Hurry(_)
                     | FromApi::Unknown => {}
                     FromApi::Lags { id } => put_message(&mut output, &ToApi::Lags { id, hosts }),

@@ -114,11 +114,21 @@ async fn require_silent(server: &Server, view: &View, name: &str) -> Result<(), 
         matches!(answer, Some(Answer::Gateways { heard })
             if heard.iter().any(|&(id, ago)| id == gateway && ago < since))
     };
-    if server.links.survey(hosts, &Query::Gateways).await.iter().any(has_heard) {
+    let answers = server.links.survey(hosts, &Query::Gateways).await;
+    if answers.iter().any(has_heard) {
         let message = format!(
             "{name} is still running: hosts hear it. Stop it first, or add ?force=true if it was stolen."
         );
         return Err(Error::conflict("GatewayRunning", message));
+    }
+    let view = server.engine.current().await?;
+    let has_witness = answers.iter().any(|(_, answer)| answer.is_some());
+    let mut concerned = view.hosts().filter(|(id, it)| *id == gateway || it.role == HostRole::Host);
+    if concerned.any(|(id, _)| view.is_out_of_sight(id)) && (view.may_hear_less() || !has_witness) {
+        return Err(Error::unavailable(format!(
+            "This server misses a relay, and cannot tell whether {name} still runs. Ask another server, or \
+             mend that relay. See `meshgate status`."
+        )));
     }
     Ok(())
 }
