@@ -7,14 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode};
 use serde::Deserialize;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{sleep, timeout_at},
 };
 
 use super::{
@@ -32,10 +32,11 @@ const CALLS_PER_SOURCE: usize = 32;
 /// So a token whose checks all hang takes no more of those.
 const CALLS_PER_TOKEN: u32 = 2;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
-/// A request waits this long for another's check of its token, which may have met a stuck worker.
-const TURN_TIME: Duration = Duration::from_secs(20);
-/// Or only this long, if Keystone has answered a later call: then it is not just slow.
-const OVERTAKEN_TIME: Duration = Duration::from_millis(500);
+/// Another's check of a request's token may have met a stuck worker. The request waits for it this many times as
+/// long as Keystone's latest answer took, within these bounds.
+const PATIENCE: u32 = 3;
+const MIN_TURN_TIME: Duration = Duration::from_secs(1);
+const MAX_TURN_TIME: Duration = Duration::from_secs(20);
 const CALL_TIME: Duration = Duration::from_secs(120);
 /// A check that got no answer is sent again after each of these, as when Keystone restarts a worker.
 const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
@@ -51,8 +52,11 @@ pub(super) fn tokens_url(url: &str) -> String {
     format!("{}/v3/auth/tokens", url.trim_end_matches('/').trim_end_matches("/v3"))
 }
 
-/// A token, and until when it need not be checked again.
-type Cached = (Arc<Token>, Instant);
+/// What Keystone knows of a token, or why it did not say.
+type Verdict = Result<Option<Arc<Token>>, Arc<anyhow::Error>>;
+
+/// A verdict holds for the requests that have come before this time.
+type Cached = (Verdict, Instant);
 
 /// Checks tokens at a real Keystone.
 pub struct Keystone {
@@ -64,8 +68,8 @@ pub struct Keystone {
     /// Requests with one token share one call, in each round since its last answer.
     tokens: Gate<(Vec<u8>, Option<Instant>, u32)>,
     calls: Gate<IpAddr>,
-    /// When the latest call that has been answered began.
-    answered: watch::Sender<Instant>,
+    /// How long the latest call took.
+    latency: watch::Sender<Duration>,
 }
 
 #[derive(Deserialize)]
@@ -141,7 +145,7 @@ impl Keystone {
             cache: Mutex::default(),
             tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
-            answered: watch::Sender::new(Instant::now()),
+            latency: watch::Sender::new(MAX_TURN_TIME),
         }
     }
 
@@ -172,26 +176,38 @@ impl Keystone {
         service_token: Option<&str>,
         source: IpAddr,
     ) -> anyhow::Result<Option<Arc<Token>>> {
-        let (key, arrival) = (fingerprint(token), Instant::now());
-        if let Some(found) = self.cached(&key, arrival) {
-            return Ok(Some(found));
-        }
+        // A service may be told of a token that cannot ask about itself.
+        let key = [token, service_token.unwrap_or(token)].map(fingerprint).concat();
+        let verdict = self.verdict(key, source, self.look_up(token, service_token)).await;
+        verdict.map_err(|error| anyhow!("{error:#}"))
+    }
+
+    async fn verdict(
+        &self,
+        key: Vec<u8>,
+        source: IpAddr,
+        call: impl Future<Output = anyhow::Result<Option<Token>>>,
+    ) -> Verdict {
+        let arrival = Instant::now();
         let _turn = self.turn(&key, arrival).await;
-        if let Some(found) = self.cached(&key, arrival) {
-            return Ok(Some(found));
+        if let Some(verdict) = self.cached(&key, arrival) {
+            return verdict;
         }
         let _place = self.calls.enter(source).await;
         let began = Instant::now();
-        let found = self.look_up(token, service_token).await?;
-        self.answered.send_modify(|latest| *latest = began.max(*latest));
-        let Some(found) = found.map(Arc::new) else { return Ok(None) };
+        let verdict = call.await.map(|found| found.map(Arc::new)).map_err(Arc::new);
+        self.latency.send_replace(began.elapsed());
+        let until = match verdict {
+            // Keystone may have judged it at once, however late its answer came.
+            Ok(Some(_)) => began + CACHE_TIME,
+            _ => Instant::now(),
+        };
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
         }
-        // Keystone may have judged it at once, however late its answer came.
-        cache.insert(key, (found.clone(), began + CACHE_TIME));
-        Ok(Some(found))
+        cache.insert(key, (verdict.clone(), until));
+        verdict
     }
 
     /// Those who give up waiting for one call share the next.
@@ -200,19 +216,24 @@ impl Keystone {
         for round in (1..=CALLS_PER_TOKEN).take_while(|_| self.cached(key, arrival).is_none()) {
             tokio::select! {
                 turn = self.tokens.enter((key.to_vec(), last_answer, round)) => return turn,
-                _ = timeout(TURN_TIME, self.overtaken()), if round < CALLS_PER_TOKEN => {}
+                () = self.overdue(), if round < CALLS_PER_TOKEN => {}
             }
         }
         None
     }
 
-    async fn overtaken(&self) {
-        let arrival = Instant::now();
-        sleep(OVERTAKEN_TIME).await;
-        _ = self.answered.subscribe().wait_for(|&began| began > arrival).await;
+    async fn overdue(&self) {
+        let (arrival, mut latency) = (Instant::now(), self.latency.subscribe());
+        loop {
+            let patience =
+                (*latency.borrow_and_update() * PATIENCE).clamp(MIN_TURN_TIME, MAX_TURN_TIME);
+            if timeout_at((arrival + patience).into(), latency.changed()).await.is_err() {
+                return;
+            }
+        }
     }
 
-    fn cached(&self, key: &[u8], arrival: Instant) -> Option<Arc<Token>> {
+    fn cached(&self, key: &[u8], arrival: Instant) -> Option<Verdict> {
         let cache = self.cache.lock();
         cache.get(key).filter(|(_, until)| arrival < *until).map(|(it, _)| it.clone())
     }

@@ -24,7 +24,7 @@ fn token(name: &str) -> Option<Value> {
     let mut token = json!({"expires_at": "2999-01-01T00:00:00Z", "project": {"id": "a"},
         "roles": [{"name": "member"}], "user": {"name": name}});
     match name {
-        "member" | "revoked" | "slow" | "stuck" | "trust" => {}
+        "member" | "late" | "late-error" | "revoked" | "slow" | "stuck" | "trust" => {}
         "expired" => token["expires_at"] = json!("2020-01-01T00:00:00Z"),
         "service" | "system" => token["roles"] = json!([{"name": "admin"}, {"name": name}]),
         "creator" => token["roles"] = json!([{"name": name}]),
@@ -65,6 +65,11 @@ async fn validate(
     };
     if subject == "stuck" && is_first {
         std::future::pending::<()>().await;
+    }
+    if subject.starts_with("late") {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let is_outage = subject == "late-error";
+        return Err(if is_outage { StatusCode::BAD_GATEWAY } else { StatusCode::NOT_FOUND });
     }
     if subject == "slow" {
         tokio::time::sleep(Duration::from_secs(6)).await;
@@ -168,4 +173,16 @@ async fn a_revoked_token_is_refused_after_three_seconds() {
     assert_eq!(api.get("revoked", "/v2.0/networks").await.status, 200);
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert_eq!(api.get("revoked", "/v2.0/networks").await.status, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_wait_for_one_check_share_its_refusal_or_its_failure() {
+    let site = Site::new().await;
+    let (api, calls) = behind_keystone(&site).await;
+    for (token, status) in [("late", 401), ("late-error", 503)] {
+        let ask = |_| send(api.request(token, Method::GET, "/v2.0/networks"));
+        let replies = JoinSet::from_iter((0..10).map(ask)).join_all().await;
+        assert!(replies.iter().all(|reply| reply.status == status));
+        assert!(calls.swap(0, Ordering::Relaxed) < 5);
+    }
 }
