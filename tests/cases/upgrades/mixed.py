@@ -44,11 +44,12 @@ def bill():
     upgrade(cloud, cloud.control + cloud.agents * rig.CONTROL)
     time.sleep(3)
     api.must("PUT", f"/networks/{network}", {"network": {"shared": True}})
+    restart = cloud.kill("a0") if "unseen" in ARGUMENTS else None
     guest = lab.vm("green", network, "h0", by="admin")
     time.sleep(2)
     open_socket(guest.ns).sendto(bytes(972), (lab.guests.outside.ip, 9999))
     time.sleep(1)
-    restart = cloud.kill("a0")
+    restart = restart or cloud.kill("a0")
     api.must("DELETE", f"/ports/{guest.port}")
     restart.end()
     upgrade(cloud, cloud.agents)

@@ -27,6 +27,7 @@ use super::{
 };
 
 /// `coverage` has the times in which this server was following the store, and `covered` the revision at their end.
+/// A port is in `deleted_ports` from when it is first seen, without an end, since this server may miss its deletion.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS assignments (prefix TEXT, holder TEXT, json TEXT, since INTEGER, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_prefix ON assignments (prefix, since);
@@ -149,6 +150,19 @@ fn take_back_future(db: &Connection, sure: i64, now: i64) -> Result<()> {
 
 /// Catches up with what has ended while nothing was logged.
 fn end_those_gone(db: &Connection, view: &View, at: i64) -> Result<()> {
+    // Of the ports that existed, a log of 0.3.0 has only those with a public address.
+    db.execute(
+        "INSERT OR IGNORE INTO deleted_ports SELECT holder, json ->> 'project', NULL FROM assignments WHERE until IS NULL",
+        [],
+    )?;
+    let mut ports = db.prepare("SELECT port FROM deleted_ports WHERE until IS NULL")?;
+    for port in ports.query_map([], |row| row.get(0))?.collect::<Result<Vec<String>, _>>()? {
+        let ObjectRef { tenant, id } = ObjectRef::from_uuid(port.parse()?).unwrap_or_default();
+        if view.tenant(tenant).is_none_or(|it| it.get::<Port>(id).is_none()) {
+            db.prepare_cached("UPDATE deleted_ports SET until = ? WHERE port = ?")?
+                .execute((at, port))?;
+        }
+    }
     let mut open = db.prepare("SELECT holder FROM assignments WHERE until IS NULL")?;
     for holder in open.query_map([], |row| row.get(0))?.collect::<Result<BTreeSet<String>, _>>()? {
         let resource = ObjectRef::from_uuid(holder.parse()?).unwrap_or_default();
@@ -174,7 +188,12 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
                     old.get::<Port>(id).and_then(|it| it.object.binding).map(|it| it.host.id);
                 set(db, new.object_ref(id), held, Ending { at, revision: view.revision(), host })?;
             }
-            if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
+            if old.resource(id).is_none() && new.get::<Port>(id).is_some() {
+                db.prepare_cached(
+                    "INSERT INTO deleted_ports VALUES (?, ?, NULL) ON CONFLICT DO UPDATE SET until = NULL WHERE until NOT NULL",
+                )?
+                .execute((new.object_ref(id).uuid().to_string(), new.project_of(id)))?;
+            } else if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
                 let mut insert =
                     db.prepare_cached("INSERT OR REPLACE INTO deleted_ports VALUES (?, ?, ?)")?;
                 // If it was imported, its host's meters have another id than the one that was shown.
