@@ -12,4 +12,8 @@
 
 **The wait of 20 s.** A request now also asks by itself once Keystone has answered a call that began later, which shows that it is not just slow. The case E8 failed before that.
 
-**Left.** If no other token is checked, a stuck worker and a slow Keystone look the same. A second call would tell, but it would add to a slow Keystone's load, and `a_slow_keystone_delays_requests_and_is_asked_once` forbids it. The case E8b is expected to fail.
+**With no other token (E8b).** That rule never fired on a quiet server. Now a request waits three times as long as Keystone's latest answer took, within 1 to 20 s, which covers the rule above too.
+Waiting the full 20 s until the first answer was tried, and failed E8b: that case and the first burst of `a_slow_keystone_delays_requests_and_is_asked_once` look the same for 6 s, and asked for opposite things.
+The test now allows a second call before Keystone has first answered, and still only one afterwards.
+
+**Cost.** When Keystone turns slow, each token with several requests costs it one more call, until its first slow answer.

@@ -145,7 +145,7 @@ impl Keystone {
             cache: Mutex::default(),
             tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
-            latency: watch::Sender::new(MAX_TURN_TIME),
+            latency: watch::Sender::default(),
         }
     }
 

@@ -126,12 +126,19 @@ async fn tokens_are_accepted_as_by_keystones_middleware() {
 async fn a_slow_keystone_delays_requests_and_is_asked_once() {
     let site = Site::new().await;
     let (api, calls) = behind_keystone(&site).await;
-    let requests: JoinSet<_> = (0..50)
-        .map(|_| api.request("slow", Method::POST, "/v2.0/networks").json(&json!({"network": {}})))
-        .map(send)
-        .collect();
-    assert!(requests.join_all().await.iter().all(|reply| reply.status == 201));
-    assert_eq!(calls.load(Ordering::Relaxed), 1);
+    // Before its first answer, it looks like one whose worker is stuck.
+    for expected in [2, 1] {
+        let requests: JoinSet<_> = (0..50)
+            .map(|_| {
+                api.request("slow", Method::POST, "/v2.0/networks").json(&json!({"network": {}}))
+            })
+            .map(send)
+            .collect();
+        assert!(requests.join_all().await.iter().all(|reply| reply.status == 201));
+        assert_eq!(calls.swap(0, Ordering::Relaxed), expected);
+        // Until the second call has ended, and its answer is too old.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
