@@ -6,4 +6,7 @@
 - **Fix:** `remote_group_id` and a log's `resource_id` do too, and a request that copies from a tenant which is no lender fails, whichever attribute it has used.
 - **Test:** `a_groups_share_is_not_ended_under_a_new_rule_that_names_it`, `a_groups_deletion_is_answered_only_once_other_projects_rules_about_it_are_gone`.
 - **Cost:** None.
-- **Left:** `Edit::cloud` is still public, so a new write can read another tenant without a guard. Making it private was not attempted.
+- **The kind:** `Edit::cloud` now has only what belongs to no tenant (`Site`). A write reaches other tenants only through `draft/others.rs`, by naming a `Guard`, which the read itself sets.
+  Going through every read found one without a guard: sharing a subnet pool read another project's address scope. It now takes the pools' lock.
+- **Left:** three of the five guards set nothing, because the writer derives one, a refresh follows, or none is needed. The compiler makes a write choose, but cannot tell a wrong choice.
+  Guarding the version of each tenant that was read would need no choice, but a busy tenant's version never holds still.

@@ -16,53 +16,13 @@ use crate::{
     state::{Ipv4Pool, Key, Pool, Port, Quotas, Tenant},
 };
 
-/// The committed state of the whole cloud, the clock, and chance.
-pub trait Cloud {
+/// What belongs to no tenant: the fleet, the settings, the clock, and chance.
+pub trait Site {
     /// Seconds since 1970.
     fn now(&self) -> u64;
 
     /// Bytes that nobody can guess. They become secrets, as well as MAC addresses.
     fn random(&self) -> [u8; 16];
-
-    /// One tenant, if it was ever written.
-    fn tenant(&self, id: TenantId) -> Option<Tenant>;
-
-    /// Every tenant, in any order. Only an admin's list asks.
-    fn tenants(&self) -> Vec<Tenant>;
-
-    /// The tenants for which [`Tenant::concerns_all`] holds, in any order.
-    fn external_tenants(&self) -> Vec<Tenant>;
-
-    /// The other tenants that [concern](Tenant::concerns) the project of this one.
-    fn tenants_concerning(&self, guest: TenantId) -> Vec<Tenant> {
-        self.tenants().into_iter().filter(|it| it.concerns(guest)).collect()
-    }
-
-    /// The tenants that have a copy of this group or floating IP.
-    fn holders(&self, source: ObjectRef) -> Vec<Tenant> {
-        self.tenants().into_iter().filter(|it| it.copy_of(source).is_some()).collect()
-    }
-
-    /// At least the floating IPs of which this tenant has a [stale](crate::sharing::is_stale) copy, or lacks one.
-    fn stale_copies(&self, holder: TenantId) -> Vec<ObjectRef>;
-
-    /// The resource that has kept this id of Neutron's.
-    fn imported(&self, uuid: Uuid) -> Option<ObjectRef> {
-        self.tenants().iter().find_map(|it| Some(it.object_ref(it.imported_id(uuid)?)))
-    }
-
-    /// The id by which clients know an object.
-    fn uuid(&self, object: ObjectRef) -> Uuid {
-        self.tenant(object.tenant).unwrap_or_else(|| Tenant::new(object.tenant)).uuid(object.id)
-    }
-
-    /// The ports of all tenants that have this [`ObjectRef::tap_number`].
-    fn ports_with_tap(&self, number: u64) -> Vec<ObjectRef> {
-        let of = |tenant: &Tenant| -> Vec<_> {
-            tenant.ids(Key::Tap(number)).map(|id| tenant.object_ref(id)).collect()
-        };
-        self.tenants().iter().flat_map(of).collect()
-    }
 
     /// Whether `host` may still have a port with this number that has left it. `was_unique` says whether
     /// the port that asks is known to have had the number to itself when it was made.
@@ -86,9 +46,6 @@ pub trait Cloud {
     /// Every enrolled host and gateway.
     fn agents(&self) -> Vec<Agent>;
 
-    /// The public addresses in this range that some tenant holds. Those that rest are not among them.
-    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr>;
-
     /// Whether the hosts that need this bound port have applied [`Port::placed_at`], and its own
     /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
@@ -101,11 +58,6 @@ pub trait Cloud {
     /// What the hosts say of a port's prepared move.
     fn whereabouts(&self, _id: ObjectRef, _port: &Port) -> Whereabouts {
         Whereabouts::Unknown
-    }
-
-    /// How many public addresses a tenant holds, or has released and that still rest.
-    fn public_addresses(&self, _tenant: TenantId) -> usize {
-        0
     }
 
     /// [`Keyring::thefts`](meshgate_model::Keyring::thefts) of the fleet's keyring.
@@ -153,6 +105,57 @@ pub trait Cloud {
 
     /// Where clients reach this API, without `/v2.0`, for links.
     fn base_url(&self) -> String;
+}
+
+/// That, and the committed state of every tenant. A write gets it only by naming its guard.
+pub trait Cloud: Site {
+    /// One tenant, if it was ever written.
+    fn tenant(&self, id: TenantId) -> Option<Tenant>;
+
+    /// Every tenant, in any order. Only an admin's list asks.
+    fn tenants(&self) -> Vec<Tenant>;
+
+    /// The tenants for which [`Tenant::concerns_all`] holds, in any order.
+    fn external_tenants(&self) -> Vec<Tenant>;
+
+    /// The other tenants that [concern](Tenant::concerns) the project of this one.
+    fn tenants_concerning(&self, guest: TenantId) -> Vec<Tenant> {
+        self.tenants().into_iter().filter(|it| it.concerns(guest)).collect()
+    }
+
+    /// The tenants that have a copy of this group or floating IP.
+    fn holders(&self, source: ObjectRef) -> Vec<Tenant> {
+        self.tenants().into_iter().filter(|it| it.copy_of(source).is_some()).collect()
+    }
+
+    /// At least the floating IPs of which this tenant has a [stale](crate::sharing::is_stale) copy, or lacks one.
+    fn stale_copies(&self, holder: TenantId) -> Vec<ObjectRef>;
+
+    /// The resource that has kept this id of Neutron's.
+    fn imported(&self, uuid: Uuid) -> Option<ObjectRef> {
+        self.tenants().iter().find_map(|it| Some(it.object_ref(it.imported_id(uuid)?)))
+    }
+
+    /// The id by which clients know an object.
+    fn uuid(&self, object: ObjectRef) -> Uuid {
+        self.tenant(object.tenant).unwrap_or_else(|| Tenant::new(object.tenant)).uuid(object.id)
+    }
+
+    /// The ports of all tenants that have this [`ObjectRef::tap_number`].
+    fn ports_with_tap(&self, number: u64) -> Vec<ObjectRef> {
+        let of = |tenant: &Tenant| -> Vec<_> {
+            tenant.ids(Key::Tap(number)).map(|id| tenant.object_ref(id)).collect()
+        };
+        self.tenants().iter().flat_map(of).collect()
+    }
+
+    /// The public addresses in this range that some tenant holds. Those that rest are not among them.
+    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr>;
+
+    /// How many public addresses a tenant holds, or has released and that still rest.
+    fn public_addresses(&self, _tenant: TenantId) -> usize {
+        0
+    }
 }
 
 /// An enrolled host or gateway.

@@ -1,7 +1,8 @@
 //! Many writes to one tenant, which become one stored change.
 
+mod others;
+
 use std::{
-    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -10,8 +11,10 @@ use meshgate_model::{
     Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
 };
 
+pub(crate) use others::Guard;
+
 use crate::{
-    Caller, Claims, Cloud, Error, Request, Resource, Response, Shared, Steps, Tenant, directory,
+    Caller, Claims, Cloud, Error, Request, Resource, Response, Site, Steps, Tenant, directory,
     state::{Entry, Key, Stored, bootstrap},
 };
 
@@ -90,7 +93,8 @@ impl Draft {
         self.logged.clear();
         self.unsettled.clear();
         let (is_import, outdated) = Default::default();
-        let mut edit = Edit { draft: self, cloud, claims, is_import, outdated, steps };
+        let mut edit =
+            Edit { draft: self, cloud, others: cloud, claims, is_import, outdated, steps };
         let result = work(&mut edit).and_then(|done| edit.settle().map(|()| done));
         if result.is_err() {
             self.roll_back(savepoint);
@@ -152,8 +156,10 @@ impl Draft {
 /// One write in progress. It dereferences to the tenant as edited so far.
 pub struct Edit<'a> {
     draft: &'a mut Draft,
-    /// The rest of the cloud.
-    pub cloud: &'a dyn Cloud,
+    /// What belongs to no tenant.
+    pub cloud: &'a dyn Site,
+    /// The other tenants, which only `draft/others.rs` hands out.
+    others: &'a dyn Cloud,
     /// Public addresses.
     pub claims: &'a mut dyn Claims,
     /// An import grants no NAT ranges. For those a router might take an address that Neutron has given out.
@@ -219,13 +225,6 @@ impl Edit<'_> {
         }
     }
 
-    /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
-    pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
-        let other = directory::locate(self.cloud, uuid).filter(|object| object.tenant != self.id());
-        let other = other.and_then(|object| directory::tenant_by_id(self.cloud, object.tenant));
-        other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
-    }
-
     /// The ids that this write has touched so far, each with what it held before.
     pub(crate) fn written(&self) -> impl Iterator<Item = (Id, Option<&Resource>)> {
         self.log().map(|(id, entry)| (id, entry.map(Entry::resource)))
@@ -259,35 +258,6 @@ impl Edit<'_> {
         touched[from..].iter().copied().zip(replaced[from..].iter().map(Option::as_deref))
     }
 
-    /// Any tenant: another one as it is stored, or this one as edited.
-    pub(crate) fn tenant(&self, id: TenantId) -> Option<Cow<'_, Tenant>> {
-        match id == self.id() {
-            true => Some(Cow::Borrowed(&self.draft.tenant)),
-            false => self.cloud.tenant(id).map(Cow::Owned),
-        }
-    }
-
-    /// Every tenant, to look for the users of external networks. No further one can come unseen.
-    pub(crate) fn external_users(&self) -> Vec<Tenant> {
-        self.claims.exclude_new_users(Shared::ExternalNetworks);
-        self.with_others(self.cloud.tenants())
-    }
-
-    /// The tenants that have a copy of one of this tenant's resources. No further one can come unseen.
-    pub(crate) fn holders(&self, id: Id) -> Vec<Tenant> {
-        if self.is_lender() {
-            self.claims.exclude_new_users(Shared::Originals(self.id()));
-        }
-        self.cloud.holders(self.object_ref(id))
-    }
-
-    /// This tenant as edited, after the `stored` ones but for itself.
-    pub(crate) fn with_others(&self, mut stored: Vec<Tenant>) -> Vec<Tenant> {
-        stored.retain(|it| it.id() != self.id());
-        stored.push(Tenant::clone(self));
-        stored
-    }
-
     /// An id that the tenant has never used.
     pub fn take_id(&mut self) -> Id {
         let head = &mut self.draft.tenant.head;
@@ -313,7 +283,7 @@ impl Edit<'_> {
     pub(crate) fn namesakes(&self, id: Id, uuid: uuid::Uuid) -> impl Iterator<Item = ObjectRef> {
         let number = meshgate_model::tap_number(uuid);
         let own = self.ids(Key::Tap(number)).filter(move |&other| other != id);
-        let others = self.cloud.ports_with_tap(number).into_iter();
+        let others = self.others(Guard::Derived).ports_with_tap(number).into_iter();
         own.map(|id| self.object_ref(id)).chain(others.filter(|port| port.tenant != self.id()))
     }
 
@@ -348,7 +318,7 @@ impl Edit<'_> {
 
     /// Fails if the tenant of `project` belongs to another project.
     pub(crate) fn require_own_tenant(&self, project: &str) -> Result<(), Error> {
-        let home = self.tenant(directory::tenant_id(project));
+        let home = self.tenant(directory::tenant_id(project), Guard::Needless);
         home.is_none_or(|it| it.head.project == project).then_some(()).ok_or_else(collision)
     }
 
@@ -364,7 +334,7 @@ impl Edit<'_> {
         (keyring.exposure.oldest, keyring.exposure.newest) = (thefts, thefts);
         self.put(Id::SECRET, Object::Keyring(keyring));
         if self.id() != TenantId::FLEET {
-            for (id, resource) in bootstrap::resources(project, self.cloud) {
+            for (id, resource) in bootstrap::resources(project, self.others(Guard::Derived)) {
                 let head = &mut self.draft.tenant.head;
                 head.last_id = head.last_id.max(id);
                 self.put(id, resource);

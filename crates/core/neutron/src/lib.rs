@@ -35,8 +35,9 @@ mod vlan_range;
 
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
-    Reusable, Shared, Whereabouts, Withheld,
+    Reusable, Shared, Site, Whereabouts, Withheld,
 };
+pub(crate) use draft::Guard;
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
 pub use resources::{

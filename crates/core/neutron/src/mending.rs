@@ -79,7 +79,8 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             gateway::save(edit, id, *router)
         }
         Some(Resource::Router(router)) if let Some(old) = router.ipv6_gateway => {
-            let value = &json!({"network_id": edit.cloud.uuid(old.network), "enable_snat": old.enable_snat});
+            let value =
+                &json!({"network_id": edit.uuid_of(old.network), "enable_snat": old.enable_snat});
             gateway::assign(
                 edit,
                 id,

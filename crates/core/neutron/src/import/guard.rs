@@ -8,7 +8,7 @@ use meshgate_model::Id;
 use super::inventory;
 use crate::resources::COLLECTIONS;
 use crate::state::{Key, keys};
-use crate::{Edit, Error, Resource, Shared, directory, http::Result};
+use crate::{Edit, Error, Guard, Resource, Shared, directory, http::Result};
 
 const MAX_NAMED: usize = 10;
 
@@ -32,7 +32,7 @@ pub(super) fn require_no_loss(edit: &Edit<'_>) -> Result<()> {
         let is_link = |key: &Key| matches!(key, Key::Kind(_) | Key::Names(..) | Key::Address(..));
         let kept = edit.resource(id).map(|new| keys(own, new)).unwrap_or_default();
         let is_harmed = keys(own, old).iter().any(|key| is_link(key) && !kept.contains(key));
-        let uuid = directory::uuid(edit.cloud, edit, object);
+        let uuid = edit.uuid_of(object);
         (is_harmed && !directory::is_foreign(uuid)).then(|| format!("{title} {uuid}"))
     };
     let lost = Vec::from_iter(edit.written().filter_map(describe).take(MAX_NAMED));
@@ -52,9 +52,8 @@ pub fn require_finished(edit: &Edit<'_>) -> Result<()> {
         if common.imported.is_none() || revision() == Some(common.revision) {
             continue;
         }
-        let guest = inventory::imported_with(old);
-        guest.into_iter().for_each(|it| edit.claims.begin_use(Shared::Openness(it)));
-        let home = edit.tenant(guest.unwrap_or(edit.id()));
+        let home = inventory::imported_with(old).unwrap_or(edit.id());
+        let home = edit.tenant(home, Guard::Use(Shared::Openness(home)));
         if let Some(home) = home.filter(|it| inventory::is_unfinished(it)) {
             let message = format!(
                 "The import of the project {} is unfinished. Try again once `meshgate import` has ended.",

@@ -108,7 +108,7 @@ pub(super) fn put(
     if all.contains_key("routes") {
         return Err(of.not_found(&uuid.to_string()));
     }
-    if edit.cloud.imported(uuid).is_some_and(|it| it.tenant != edit.id()) {
+    if edit.locate(&uuid.to_string()).is_some_and(|it| it.tenant != edit.id()) {
         return Err(Error::conflict("IdInUse", format!("Another project has the id {uuid}.")));
     }
     let mut given = only(&[of.fixed, of.editable, &["description", "project_id", "tags"]]);

@@ -18,7 +18,7 @@ use crate::serve::require_size;
 use crate::state::{
     DefaultRule, ImportRecord, Key, Kind, Port, QuotaOverrides, Stored, Trunk, bootstrap,
 };
-use crate::{Caller, Edit, Error, Request, Response, Role, Tenant, sharing};
+use crate::{Caller, Edit, Error, Guard, Request, Response, Role, Tenant, sharing};
 
 /// What a port cannot change while it is in use.
 const IDENTITY: [&str; 1] = ["mac_address"];
@@ -61,7 +61,10 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
         Step::Quotas(limits) => set_quotas(edit, limits),
         Step::Finish { digest, is_whole } => {
             let (digest, is_whole) = (digest.clone(), *is_whole);
-            let fingerprint = inventory::fingerprint(edit.cloud, edit);
+            let fingerprint = inventory::fingerprint(
+                edit.others(Guard::Users(crate::Shared::Openness(edit.id()))),
+                edit,
+            );
             save(edit, |old| ImportRecord {
                 digest,
                 is_whole,
@@ -80,14 +83,12 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
 }
 
 fn begin(edit: &mut Edit<'_>, overwrite: bool) -> Result<()> {
-    edit.claims.exclude_new_users(crate::Shared::Openness(edit.id()));
-    let standing = inventory::standing(edit.cloud, edit);
+    let others = edit.others(Guard::Users(crate::Shared::Openness(edit.id())));
+    let standing = inventory::standing(others, edit);
     let is_first_of_templates = standing.is_none() && edit.head().project == CLOUD_PROJECT;
     // The cloud's own tenant is stored only once an admin has changed the default rules.
     let is_edited = standing == Some(Standing::Edited)
-        || is_first_of_templates
-            && edit.cloud.tenant(edit.id()).is_some()
-            && !has_first_rules(edit);
+        || is_first_of_templates && others.tenant(edit.id()).is_some() && !has_first_rules(edit);
     if is_edited && !overwrite {
         let message = "It has been edited in Meshgate. --overwrite would undo that.";
         return Err(Error::conflict("EditedSinceImport", message));
@@ -103,7 +104,7 @@ fn begin(edit: &mut Edit<'_>, overwrite: bool) -> Result<()> {
 /// Rules are never edited, and only the first ones have no date.
 fn has_first_rules(edit: &Edit<'_>) -> bool {
     let rules = edit.ids(Key::Kind(Kind::DefaultRule)).filter_map(|id| edit.resource(id)?.common());
-    let first = bootstrap::resources(CLOUD_PROJECT, edit.cloud);
+    let first = bootstrap::resources(CLOUD_PROJECT, edit.others(Guard::Needless));
     rules.filter(|it| it.created_at == 0).count() == first.len()
 }
 
@@ -112,7 +113,7 @@ fn forget(edit: &mut Edit<'_>) {
     if edit.head().project == CLOUD_PROJECT
         && edit.all::<DefaultRule>().all(|it| it.1.common.created_at != 0)
     {
-        for (_, rule) in bootstrap::resources(CLOUD_PROJECT, edit.cloud) {
+        for (_, rule) in bootstrap::resources(CLOUD_PROJECT, edit.others(Guard::Needless)) {
             let is_twin = |own: &DefaultRule| {
                 DefaultRule::of(&rule).is_some_and(|it| it.object == own.object)
             };
@@ -133,7 +134,7 @@ fn save(edit: &mut Edit<'_>, change: impl FnOnce(ImportRecord) -> ImportRecord) 
 /// A quarantine keeps the replies to one project's connections from the next. An imported project
 /// has none here until one of its VMs has been switched over.
 fn inherit(edit: &mut Edit<'_>, caller: &Caller, prefix: ipnet::IpNet) -> Result<()> {
-    let cloud = edit.cloud;
+    let cloud = edit.others(Guard::Derived);
     let is_on_neutron = |id| {
         let runs_any = |tenant: &Tenant, key| {
             tenant.find::<Port>(key).any(|(id, it)| {

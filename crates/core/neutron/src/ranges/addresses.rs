@@ -8,7 +8,7 @@ use std::{
 use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
 
 use crate::{
-    ClaimLimits, Claims, Edit, Error, PublicSubnet, Tenant,
+    ClaimLimits, Claims, Edit, Error, Guard, PublicSubnet, Tenant,
     resources::public,
     state::{Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
 };
@@ -121,7 +121,11 @@ fn add(
 ) -> Option<()> {
     let network = gateway(edit, router)?.network;
     let is_own = network.tenant == edit.id();
-    let provider = if is_own { Tenant::clone(edit) } else { edit.cloud.tenant(network.tenant)? };
+    let provider = if is_own {
+        Tenant::clone(edit)
+    } else {
+        edit.others(Guard::Derived).tenant(network.tenant)?
+    };
     let owner = edit.object_ref(router);
     let public = provider.ids(Key::Names(network.id, Kind::Subnet)).find_map(|id| {
         let subnet = public::subnet(&provider, id)?;

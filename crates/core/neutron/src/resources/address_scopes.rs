@@ -64,11 +64,14 @@ pub(super) fn assign(
         Some(_) => {
             call.fields.optional("address_scope_id", Collection::uuid_text)?.map(String::from)
         }
-        None => pool.scope.map(|it| crate::directory::uuid(edit.cloud, edit, it).to_string()),
+        None => pool.scope.map(|it| edit.uuid_of(it).to_string()),
     };
     pool.scope = None;
     let Some(text) = text else { return Ok(()) };
-    let owner = edit.owner_of(&text);
+    let foreign = edit.locate(&text).map(|it| it.tenant).filter(|&it| it != edit.id());
+    let owner = foreign
+        .and_then(|it| edit.lock_pools().tenant(it))
+        .unwrap_or_else(|| crate::Tenant::clone(edit));
     let at =
         owner.object_ref(ADDRESS_SCOPES.find_for(call.caller, &owner, &text, Operation::See)?);
     let grants = |project: &str| {
@@ -117,11 +120,7 @@ pub(super) fn parts_of<T: Stored>(
     whole: ObjectRef,
     is_shared: bool,
 ) -> Vec<(ObjectRef, T)> {
-    let mut others = Vec::new();
-    if is_shared {
-        edit.claims.lock_pools();
-        others = edit.cloud.tenants();
-    }
+    let others = if is_shared { edit.lock_pools().tenants() } else { Vec::new() };
     let tenants = edit.with_others(others);
     let parts = tenants.iter().flat_map(|tenant| {
         tenant.find::<T>(Key::PartOf(whole)).map(|(id, part)| (tenant.object_ref(id), part.clone()))

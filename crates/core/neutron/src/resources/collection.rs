@@ -6,7 +6,7 @@ use uuid::Uuid;
 
 use super::action::Action;
 use crate::{
-    Caller, Cloud, Edit, Error, Tenant, directory,
+    Caller, Cloud, Edit, Error, Guard, Tenant, directory,
     http::{Field, Fields, Result, excerpt},
     state::{Common, Kind},
 };
@@ -94,7 +94,7 @@ pub struct View<'a> {
 
 impl<'a> View<'a> {
     pub fn of(edit: &'a Edit<'_>, caller: &'a Caller) -> Self {
-        Self { tenant: edit, cloud: edit.cloud, caller }
+        Self { tenant: edit, cloud: edit.others(Guard::Needless), caller }
     }
 
     /// That of an object that may be another tenant's.

@@ -15,7 +15,7 @@ use super::{
     qos,
 };
 use crate::{
-    Caller, Cloud, Edit, Error, Tenant,
+    Caller, Cloud, Edit, Error, Guard, Tenant,
     access::Operation,
     http::{Field, Result},
     ranges, sharing,
@@ -115,7 +115,8 @@ fn assign_qos(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let qos_policy = qos::read(edit, floating.qos_policy, call)?;
     if qos_policy != floating.qos_policy {
         // The edit must not revive an association that has failed.
-        let remote = sharing::floating::association(edit.cloud, edit, id).and(floating.remote);
+        let remote = sharing::floating::association(edit.others(Guard::Refresh), edit, id)
+            .and(floating.remote);
         let source = qos_policy.map(|it| edit.original(it));
         let remote = remote.map(|it| RemoteAssociation { qos_policy: source, ..it });
         edit.put(id, FloatingIp { qos_policy, remote, ..floating });
@@ -125,7 +126,7 @@ fn assign_qos(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 
 fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<()> {
     let floating: FloatingIp = edit.copy(id)?;
-    let holder = edit.owner_of(uuid);
+    let holder = edit.owner_of(uuid, |it| Guard::Use(crate::Shared::Ways(it)));
     let port = PORTS.find_for(call.caller, &holder, uuid, Operation::See)?;
     let is_remote = holder.id() != edit.id();
     let is_own =
@@ -134,7 +135,9 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
         let reason = format!("Port {uuid} is not a port of a VM of the floating IP's project");
         return Err(Error::senseless("floatingip", reason));
     }
-    let old = leads_to(edit.cloud, edit, id).filter(|it| it.0.id() == holder.id()).map(|it| it.1);
+    let old = leads_to(edit.others(Guard::Refresh), edit, id)
+        .filter(|it| it.0.id() == holder.id())
+        .map(|it| it.1);
     let kept = old.filter(|old| old.port == port).map(|old| old.address);
     let address = call.fields.optional("fixed_ip_address", Field::address)?.or(kept);
     let association = reach(&holder, floating.public, port, address)?;

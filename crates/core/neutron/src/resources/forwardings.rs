@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, Nested, View, floating_ips, ports::PORTS};
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     http::{Field, Fields, Result},
     state::{Common, FloatingIp, Key, Kind, Port, PortForwarding},
 };
@@ -134,7 +134,7 @@ fn read_range(field: Field<'_>) -> Result<Ports> {
 }
 
 fn add(edit: &mut Edit<'_>, id: Id, new: PortForwarding) -> Result<()> {
-    if floating_ips::leads_to(edit.cloud, edit, new.floating_ip).is_some() {
+    if floating_ips::leads_to(edit.others(Guard::Refresh), edit, new.floating_ip).is_some() {
         let message = "The floating IP is wholly associated with a port. Disassociate it first.";
         return Err(Error::conflict("FloatingIPPortAlreadyAssociated", message));
     }

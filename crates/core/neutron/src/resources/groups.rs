@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, View, rbac, rules::RULES};
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     http::{Field, Fields, Result},
     sharing,
     state::{
@@ -56,7 +56,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 
 /// Stores a new group with the cloud's default rules.
 fn add(edit: &mut Edit<'_>, id: Id, group: Group) {
-    for (_, rule) in bootstrap::first_rules(id, group.is_default, edit.cloud) {
+    for (_, rule) in bootstrap::first_rules(id, group.is_default, edit.others(Guard::Derived)) {
         let rule_id = edit.take_id();
         edit.put(rule_id, rule);
     }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, View, dns, floating_ips::FLOATING_IPS, provider, rbac, subnets};
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     http::{Field, Result},
     services::zones,
     sharing::recalls,
@@ -156,7 +156,9 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     let is_external = edit.copy::<Network>(id)?.external;
     let idle = (edit.all::<FloatingIp>().take_while(|_| is_external))
         .filter(|(_, it)| it.public.network == edit.object_ref(id))
-        .filter(|it| super::floating_ips::leads_to(edit.cloud, edit, it.0).is_none());
+        .filter(|it| {
+            super::floating_ips::leads_to(edit.others(Guard::Refresh), edit, it.0).is_none()
+        });
     for floating in Vec::from_iter(idle.map(|(id, _)| id)) {
         (FLOATING_IPS.delete)(edit, floating, caller)?;
     }

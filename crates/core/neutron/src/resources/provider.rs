@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::Call;
 use crate::{
-    Caller, Cloud, Edit, Error, Reusable, Tenant,
+    Caller, Cloud, Edit, Error, Guard, Reusable, Tenant,
     http::{Field, Result},
     state::{Key, Network, Provider},
 };
@@ -58,7 +58,7 @@ fn free_vlan(edit: &Edit<'_>, name: &str) -> Result<u16> {
         let reason = "Give the number of a VLAN that the switches carry, or start the API servers with --vlan-ranges";
         return Err(Error::invalid(SEGMENT, reason));
     }
-    let others = edit.cloud.external_tenants();
+    let others = edit.others(Guard::Derived).external_tenants();
     let tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
     let taken = tenants.flat_map(|it| it.find(Key::CloudWide)).filter_map(|it| segment_of(it.1));
     taken.filter(|it| it.physical_network == name).for_each(|it| _ = free.remove(&it.vlan));
@@ -229,7 +229,7 @@ fn other_network(
     id: Id,
     is_wanted: impl Fn(&Network) -> bool,
 ) -> Option<uuid::Uuid> {
-    let others = edit.cloud.external_tenants();
+    let others = edit.others(Guard::Derived).external_tenants();
     let mut tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
     tenants.find_map(|tenant| {
         let mut networks = tenant.find::<Network>(Key::External).chain(tenant.find(Key::CloudWide));

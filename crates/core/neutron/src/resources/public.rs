@@ -10,7 +10,7 @@ use meshgate_model::{FixedIp, Id, ObjectRef};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
-    Caller, ClaimError, ClaimLimits, Edit, Error, Ipv6Request, PublicSubnet, Tenant,
+    Caller, ClaimError, ClaimLimits, Edit, Error, Guard, Ipv6Request, PublicSubnet, Tenant,
     access::Operation,
     directory,
     http::{Field, Result},
@@ -56,7 +56,8 @@ impl External {
     /// The external network that a field names.
     pub fn named_by(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Self> {
         let text = Collection::uuid_text(field)?;
-        let owner = edit.owner_of(text).into_owned();
+        let owner =
+            edit.owner_of(text, |_| Guard::Use(crate::Shared::ExternalNetworks)).into_owned();
         let network = NETWORKS.find_for(caller, &owner, text, Operation::See)?;
         let may_use = caller.is_admin()
             || owner.id() == edit.id()
@@ -137,7 +138,7 @@ impl External {
         (project, port): (&str, Id),
         wish: Wish<'_>,
     ) -> Result<FixedIp> {
-        let home = directory::tenant(edit.cloud, project);
+        let home = directory::tenant(edit.others(Guard::Derived), project);
         let limits = limits_for(edit, &home, caller);
         let holder = (home.id(), edit.object_ref(port));
         let public = self.claim_by(caller, wish, |subnet| {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, View, address_scopes, rbac, subnets};
 use crate::{
-    Caller, ClaimError, Edit, Error, PrefixRequest,
+    Caller, ClaimError, Edit, Error, Guard, PrefixRequest,
     access::Operation,
     http::{Field, Result},
     state::{
@@ -77,7 +77,13 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 pub fn share(edit: &mut Edit<'_>, id: Id, target: &str) -> Result<()> {
     let Some(pool) = edit.get::<SubnetPool>(id).cloned() else { return Ok(()) };
     let may_use = |scope: ObjectRef| {
-        edit.tenant(scope.tenant).is_some_and(|it| {
+        let is_own = scope.tenant == edit.id();
+        let owner = if is_own {
+            Some(crate::Tenant::clone(edit))
+        } else {
+            edit.lock_pools().tenant(scope.tenant)
+        };
+        owner.is_some_and(|it| {
             it.head().project == target || it.grants(scope.id, Access::Shared, target)
         })
     };
@@ -119,7 +125,9 @@ pub fn share(edit: &mut Edit<'_>, id: Id, target: &str) -> Result<()> {
 fn may_use(edit: &Edit<'_>, pool: ObjectRef) -> bool {
     let project = &edit.head().project;
     pool.tenant == edit.id()
-        || edit.tenant(pool.tenant).is_some_and(|it| it.grants(pool.id, Access::Shared, project))
+        || edit
+            .tenant(pool.tenant, Guard::Derived)
+            .is_some_and(|it| it.grants(pool.id, Access::Shared, project))
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
@@ -193,7 +201,7 @@ fn read_length(field: Field<'_>) -> Result<u8> {
 }
 
 fn any_default(edit: &Edit<'_>, version: u8) -> Option<Origin> {
-    edit.with_others(edit.cloud.external_tenants()).iter().find_map(|owner| {
+    edit.with_others(edit.others(Guard::Derived).external_tenants()).iter().find_map(|owner| {
         let mut pools = owner.find::<SubnetPool>(Key::CloudWide);
         let (id, pool) = pools.find(|(_, it)| it.is_default && it.ip_version() == version)?;
         Some((owner.object_ref(id), pool.clone()))
@@ -222,7 +230,7 @@ pub fn read_origin(edit: &Edit<'_>, call: Call<'_>, version: u8) -> Result<Optio
         return Err(field.invalid("Meshgate has no prefix delegation; use a shared subnet pool"));
     }
     let text = Collection::uuid_text(field)?;
-    let owner = edit.owner_of(text);
+    let owner = edit.owner_of(text, |_| Guard::Derived);
     let id = SUBNET_POOLS.find_for(call.caller, &owner, text, Operation::See)?;
     let pool = owner.get::<SubnetPool>(id).filter(|_| may_use(edit, owner.object_ref(id)));
     let pool = pool.ok_or_else(|| SUBNET_POOLS.not_found(text))?;
@@ -263,7 +271,7 @@ pub fn allocate(
         _ if pool.is_shared => edit.claims.claim_prefix(&request, holder),
         _ => allocate_own(edit, &request),
     };
-    found.map_err(|refusal| explain(refusal, crate::directory::uuid(edit.cloud, edit, *at)))
+    found.map_err(|refusal| explain(refusal, edit.uuid_of(*at)))
 }
 
 /// The same from a pool that no other tenant uses.

@@ -15,7 +15,7 @@ use super::{
     subnet_pools, uplink,
 };
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     access::Operation,
     http::{Field, Result},
     state::{
@@ -103,7 +103,12 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     require_version("cidr", cidr.addr(), version)?;
     check_cidr("cidr", cidr)?;
     let network = Collection::uuid_text(fields.require("network_id")?)?;
-    NETWORKS.find_for(call.caller, &edit.owner_of(network), network, Operation::Change)?;
+    NETWORKS.find_for(
+        call.caller,
+        &edit.owner_of(network, |_| Guard::Needless),
+        network,
+        Operation::Change,
+    )?;
     let network = NETWORKS.find(edit, network)?;
     networks::require_room(&edit.copy(network)?, cidr)?;
     if edit.subnet_within(network, cidr).is_some() {

@@ -7,7 +7,7 @@ use serde_json::{Map, Value, json};
 
 use super::{Request, list, read::Reader, route::QuotaRoute};
 use crate::{
-    Caller, Cloud, Edit, Error, Quotas, Response, Tenant, directory,
+    Caller, Cloud, Edit, Error, Guard, Quotas, Response, Tenant, directory,
     http::{Field, Method, Result},
     resources::{Collection, GUEST_KINDS},
     sharing,
@@ -36,8 +36,8 @@ pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
         Quota::PublicAddresses => false,
         Quota::StoreMib => after.stored_bytes > before.stored_bytes,
     };
-    require_within(!caller.is_admin(), edit.cloud, edit, |quota| {
-        grew(quota).then(|| used(edit.cloud, edit, quota))
+    require_within(!caller.is_admin(), edit.others(Guard::Derived), edit, |quota| {
+        grew(quota).then(|| used(edit.others(Guard::Derived), edit, quota))
     })
 }
 
@@ -53,13 +53,15 @@ pub fn enforce_for_new(caller: &Caller, edit: &Edit<'_>, of: &Collection, id: Id
     let project = edit.project_of(id);
     // As in Neutron, a default stops an admin too. Release 0.2.0 promised otherwise for the kinds that it had.
     let stops_admins = of.since >= Format::THIRD;
-    let guest = (project != edit.head().project).then(|| directory::tenant(edit.cloud, project));
+    let guest = (project != edit.head().project)
+        .then(|| directory::tenant(edit.others(Guard::Derived), project));
     if guest.is_none() && !stops_admins {
         return Ok(());
     }
     let home = guest.as_ref().unwrap_or(edit);
-    require_within(stops_admins || !caller.is_admin(), edit.cloud, home, |quota| {
-        (quota == Quota::Count(of.kind)).then(|| count(edit.cloud, home, edit, of.kind))
+    require_within(stops_admins || !caller.is_admin(), edit.others(Guard::Derived), home, |quota| {
+        (quota == Quota::Count(of.kind))
+            .then(|| count(edit.others(Guard::Derived), home, edit, of.kind))
     })
 }
 
@@ -86,17 +88,22 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
 
     let projects = grown().map(|id| edit.project_of(id)).filter(|&it| it != edit.head().project);
     for project in BTreeSet::from_iter(projects) {
-        let home = directory::tenant(edit.cloud, project);
+        let home = directory::tenant(edit.others(Guard::Derived), project);
         let made =
             edit.written().filter(|&(id, old)| old.is_none() && edit.project_of(id) == project);
         let kinds = BTreeSet::from_iter(made.filter_map(|(id, _)| Some(edit.resource(id)?.kind())));
-        require_within(!caller.is_admin(), edit.cloud, &home, |quota| match quota {
-            Quota::Count(kind) => {
-                kinds.contains(&kind).then(|| count(edit.cloud, &home, edit, kind))
-            }
-            Quota::StoreMib => Some(store_mib(edit.cloud, &home, edit)),
-            Quota::PublicAddresses => None,
-        })?;
+        require_within(
+            !caller.is_admin(),
+            edit.others(Guard::Derived),
+            &home,
+            |quota| match quota {
+                Quota::Count(kind) => kinds
+                    .contains(&kind)
+                    .then(|| count(edit.others(Guard::Derived), &home, edit, kind)),
+                Quota::StoreMib => Some(store_mib(edit.others(Guard::Derived), &home, edit)),
+                Quota::PublicAddresses => None,
+            },
+        )?;
     }
 
     // A rule's copy is smaller than the rule, but brings its address group with it.
@@ -107,12 +114,13 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
     let groups = BTreeSet::from_iter(rules().map(|it| it.object.group));
     let lists = edit.grown().filter(|&id| edit.get::<crate::state::AddressGroup>(id).is_some());
     let holders = groups.into_iter().map(|it| edit.object_ref(it)).flat_map(|group| {
-        edit.cloud
+        edit.others(Guard::Derived)
             .holders(group)
             .into_iter()
             .filter(move |it| sharing::groups::is_used_in(it, group))
     });
-    let holders = holders.chain(lists.flat_map(|id| edit.cloud.holders(edit.object_ref(id))));
+    let holders = holders
+        .chain(lists.flat_map(|id| edit.others(Guard::Derived).holders(edit.object_ref(id))));
     BTreeMap::from_iter(holders.map(|it| (it.id(), it)))
         .values()
         .try_for_each(|it| require_room(it, edit.id(), more))
@@ -257,8 +265,10 @@ pub fn write(request: &Request, edit: &mut Edit<'_>, project: &str) -> Result<Re
     let (id, mut set) = old.unwrap_or_else(|| (edit.take_id(), QuotaOverrides::default()));
     for (quota, name, _) in defaults.iter() {
         let Some(field) = fields.given(name) else { continue };
-        let (limit, used) =
-            (field.integer_in(-1..=i32::MAX.into())?, used(edit.cloud, edit, quota));
+        let (limit, used) = (
+            field.integer_in(-1..=i32::MAX.into())?,
+            used(edit.others(Guard::Derived), edit, quota),
+        );
         if checked && (0..used).contains(&limit) {
             return Err(field.invalid(format_args!("{used} are in use; pass force to set it")));
         }

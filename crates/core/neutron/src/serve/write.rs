@@ -10,7 +10,7 @@ use super::{
     tags,
 };
 use crate::{
-    Edit, Error, Response, Tenant,
+    Edit, Error, Guard, Response, Tenant,
     access::Operation,
     http::{Field, Fields, Method, Result, excerpt, to_json},
     resources::{
@@ -110,7 +110,7 @@ impl Request {
                 quotas::write(self, edit, project)
             }
             (Route::Service(Endpoint { serve: Serve::Write(_, write), .. }, segment), _) => {
-                write(edit, self.asked(edit.cloud, segment))
+                write(edit, self.asked(edit.others(Guard::Needless), segment))
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
             (Route::Lender(_), _) => {
@@ -241,7 +241,12 @@ impl Request {
     /// A resource of the tenant being written. Another's is refused as the caller may know of it.
     fn own(&self, edit: &Edit<'_>, item: &Item, operation: Operation) -> Result<Id> {
         let Item { collection, id } = item;
-        collection.find_for(&self.caller, &edit.owner_of(id), id, operation)?;
+        collection.find_for(
+            &self.caller,
+            &edit.owner_of(id, |_| Guard::Needless),
+            id,
+            operation,
+        )?;
         let found = collection.find(edit, id)?;
         if collection.kind == Kind::Port && edit.is_implied(found) {
             let message = format!(

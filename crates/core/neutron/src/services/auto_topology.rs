@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{Asked, Endpoint, Scope, Serve, Service, project_in};
 use crate::{
-    Caller, Cloud, Edit, Error, Response, Role, Tenant,
+    Caller, Cloud, Edit, Error, Guard, Response, Role, Tenant,
     access::Operation,
     http::{Fields, Method, Result},
     resources::{
@@ -92,7 +92,7 @@ fn get(edit: &mut Edit<'_>, Asked { caller, segment, .. }: Asked<'_>) -> Result<
     if caller.role == Role::Reader {
         return Err(Error::forbidden("Changing a project", "the member role"));
     }
-    let (external, cidr) = plan(edit.cloud)?;
+    let (external, cidr) = plan(edit.others(Guard::Use(crate::Shared::ExternalNetworks)))?;
     let network = create(edit, caller, &NETWORKS, "network", &json!({}))?;
     let fields = json!({"network_id": edit.uuid(network), "ip_version": 4, "cidr": cidr});
     let subnet = create(edit, caller, &SUBNETS, "subnet_v4", &fields)?;

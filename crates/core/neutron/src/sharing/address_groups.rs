@@ -3,7 +3,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Resource, Shared, Tenant,
+    Caller, Edit, Guard, Resource, Tenant,
     access::Operation,
     http::Result,
     resources::address_groups::ADDRESS_GROUPS,
@@ -12,7 +12,7 @@ use crate::{
 
 /// This tenant's id for an address group that the caller sees, whichever tenant that is in.
 pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
-    let owner = edit.owner_of(uuid);
+    let owner = edit.owner_of(uuid, Guard::originals);
     let source = owner.object_ref(ADDRESS_GROUPS.find_for(caller, &owner, uuid, Operation::See)?);
     local_id(edit, source).ok_or_else(|| ADDRESS_GROUPS.not_found(uuid))
 }
@@ -23,9 +23,9 @@ pub fn local_id(edit: &mut Edit<'_>, source: ObjectRef) -> Option<Id> {
         return edit.get::<AddressGroup>(source.id).map(|_| source.id);
     }
     // A write that edits, unshares or deletes it meanwhile would not know of this use.
-    edit.claims.begin_use(Shared::Originals(source.tenant));
+    let others = edit.others(Guard::originals(source.tenant));
     edit.copy_of(source).or_else(|| {
-        let copy = copy_of(&edit.cloud.tenant(source.tenant)?, source)?;
+        let copy = copy_of(&others.tenant(source.tenant)?, source)?;
         let id = edit.take_id();
         edit.put(id, copy);
         Some(id)

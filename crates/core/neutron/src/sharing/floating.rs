@@ -6,7 +6,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Cloud, Edit, Error, Resource, Shared, Tenant,
+    Caller, Cloud, Edit, Error, Guard, Resource, Shared, Tenant,
     http::Result,
     resources::floating_ips::{already_associated, require_no_translation, translation},
     state::{
@@ -23,12 +23,11 @@ pub fn associate(
     (holder, to): (&Tenant, Association),
 ) -> Result<()> {
     super::become_lender(edit, caller)?;
-    edit.claims.begin_use(Shared::Ways(holder.id()));
+    let others = edit.others(Guard::Use(Shared::Ways(holder.id())));
     let floating: FloatingIp = edit.copy(id)?;
     // Its copy may not have been made yet.
     let is_rival = |&(other, _): &(Id, &FloatingIp)| {
-        other != id
-            && association(edit.cloud, edit, other).is_some_and(|it| it.1.address == to.address)
+        other != id && association(others, edit, other).is_some_and(|it| it.1.address == to.address)
     };
     if let Some((_, rival)) = edit.find(Key::PartOf(holder.object_ref(to.port))).find(is_rival) {
         return Err(already_associated(holder, floating.public, to, rival.public.address.into()));
@@ -63,7 +62,7 @@ pub fn names_lost_port(cloud: &dyn Cloud, lender: &Tenant, id: Id) -> bool {
 }
 
 pub fn forget_lost_port(edit: &mut Edit<'_>, id: Id) {
-    if names_lost_port(edit.cloud, edit, id)
+    if names_lost_port(edit.others(Guard::Refresh), edit, id)
         && let Ok(floating) = edit.copy(id)
     {
         edit.put(id, FloatingIp { remote: None, ..floating });
@@ -75,9 +74,9 @@ pub(super) fn settle(edit: &Edit<'_>) -> Result<()> {
     if edit.guests.is_empty() || !edit.unsettled().any(|(id, old)| closes_a_way(edit, id, old)) {
         return Ok(());
     }
-    edit.claims.exclude_new_users(Shared::Ways(edit.id()));
-    for source in edit.cloud.stale_copies(edit.id()) {
-        if let Some(lender) = edit.cloud.tenant(source.tenant)
+    let others = edit.others(Guard::Users(Shared::Ways(edit.id())));
+    for source in others.stale_copies(edit.id()) {
+        if let Some(lender) = others.tenant(source.tenant)
             && let Some(&FloatingIp { public, remote: Some(remote), .. }) = lender.get(source.id)
             && !has_lost_its_port(edit, &lender, source.id)
         {
@@ -184,7 +183,7 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id) {
 /// The caller has seen the deletion in the store, after which no new copy can be saved.
 pub(super) fn release_if_unused(edit: &mut Edit<'_>, id: Id) {
     if let Some(&DeletedFloatingIp { address, .. }) = edit.get(id)
-        && edit.cloud.holders(edit.object_ref(id)).is_empty()
+        && edit.others(Guard::Refresh).holders(edit.object_ref(id)).is_empty()
     {
         crate::resources::floating_ips::release(edit, id, address);
     }

@@ -6,7 +6,7 @@ use meshgate_model::{self as model, Format, Id, ObjectRef, Remote};
 
 use super::address_groups;
 use crate::{
-    Caller, Edit, Error, Resource, Shared, Tenant,
+    Caller, Edit, Error, Guard, Resource, Tenant,
     access::Operation,
     http::Result,
     resources::{
@@ -18,15 +18,13 @@ use crate::{
 
 /// This tenant's id for a group that the caller sees, whichever tenant that is in.
 pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
-    let owner = edit.owner_of(uuid);
+    // Its owner may be taking the share away. The caller's own group is guarded once its rules are copied.
+    let home = crate::directory::tenant_id(&caller.project);
+    let guard = |it| if it == home { Guard::Refresh } else { Guard::originals(it) };
+    let owner = edit.owner_of(uuid, guard);
     let source = owner.object_ref(GROUPS.find_for(caller, &owner, uuid, Operation::See)?);
     if source.tenant != edit.id() {
-        let is_callers = owner.head().project == caller.project;
         edit.require_format(Format::THIRD, "another project's security group", caller)?;
-        if !is_callers {
-            // Its owner may be taking the share away.
-            edit.claims.begin_use(Shared::Originals(source.tenant));
-        }
     }
     Ok(local_id(edit, source))
 }
@@ -75,10 +73,9 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<()> {
         if !has_ports(edit, id) {
             set_rules(edit, id, source, None);
         } else if revision.is_none() {
-            let lender = edit.cloud.tenant(source.tenant).filter(Tenant::is_lender);
-            let lender = lender.ok_or_else(not_ready)?;
             // A write that deletes a rule meanwhile would find no copy to wait for.
-            edit.claims.begin_use(Shared::Originals(source.tenant));
+            let lender = edit.others(Guard::originals(source.tenant)).tenant(source.tenant);
+            let lender = lender.filter(Tenant::is_lender).ok_or_else(not_ready)?;
             set_rules(edit, id, source, Some(&lender));
         }
     }
@@ -151,6 +148,6 @@ fn local_remote(edit: &mut Edit<'_>, lender: &Tenant, remote: Remote) -> Option<
         return address_groups::local_id(edit, lender.original(id)).map(Remote::Addresses);
     }
     let Some(source) = remote.group().map(|id| lender.original(id)) else { return Some(remote) };
-    edit.tenant(source.tenant)?.get::<Group>(source.id)?;
+    edit.tenant(source.tenant, Guard::Refresh)?.get::<Group>(source.id)?;
     Some(Remote::Group(local_id(edit, source)))
 }

@@ -17,7 +17,7 @@ use meshgate_model::{Format, ObjectRef};
 pub use recalls::is_recalled;
 
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Caller, Edit, Error, Guard, Tenant,
     access::{Operation, authorize},
     directory,
     http::Result,
@@ -41,7 +41,7 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
         floating::forget_lost_port(edit, source.id);
         floating::release_if_unused(edit, source.id);
         recalls::obey(edit, source.id);
-    } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
+    } else if let Some(lender) = edit.others(Guard::Refresh).tenant(source.tenant) {
         groups::refresh(edit, &lender, source);
         floating::refresh(edit, &lender, source);
         address_groups::refresh(edit, &lender, source);
@@ -64,7 +64,8 @@ pub(crate) fn require_lenders(edit: &Edit<'_>) -> Result<()> {
     let new = edit.written().take_while(|_| !edit.guests.is_empty()).filter(|it| it.1.is_none());
     let mut sources =
         new.filter_map(|(id, _)| edit.get::<GroupCopy>(id)).filter(|it| is_named_here(edit, it));
-    let is_ready = sources.all(|it| edit.tenant(it.source.tenant).is_some_and(|it| it.is_lender()));
+    let is_ready = sources
+        .all(|it| edit.tenant(it.source.tenant, Guard::Needless).is_some_and(|it| it.is_lender()));
     is_ready.then_some(()).ok_or_else(groups::not_ready)
 }
 
@@ -89,7 +90,7 @@ pub(crate) fn become_lender(edit: &mut Edit<'_>, caller: &Caller) -> Result<()> 
 /// this says so in place of the 404.
 pub(crate) fn explain(edit: &Edit<'_>, caller: &Caller, error: Error) -> Error {
     let Some(uuid) = error.missing.map(|it| it.to_string()) else { return error };
-    let owner = edit.owner_of(&uuid);
+    let owner = edit.owner_of(&uuid, |_| Guard::Needless);
     let seen = directory::locate_in(&owner, &uuid).filter(|&id| {
         owner.id() != edit.id() && authorize(caller, &owner, id, Operation::See).is_ok()
     });

@@ -3,7 +3,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Shared, Tenant,
+    Caller, Edit, Guard, Tenant,
     access::Operation,
     http::Result,
     resources::qos::POLICIES,
@@ -12,19 +12,18 @@ use crate::{
 
 /// This tenant's id for a policy that the caller sees, whichever tenant that is in.
 pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
-    let owner = edit.owner_of(uuid);
+    let owner = edit.owner_of(uuid, Guard::originals);
     let source = owner.object_ref(POLICIES.find_for(caller, &owner, uuid, Operation::See)?);
     local_id(edit, source).ok_or_else(|| POLICIES.not_found(uuid))
 }
 
 /// Makes a copy, if the policy is another tenant's. `None` if it has been deleted.
 pub fn local_id(edit: &mut Edit<'_>, source: ObjectRef) -> Option<Id> {
-    let copy = copy_of(&*edit.tenant(source.tenant)?, source)?;
+    // A write that edits, unshares or deletes it meanwhile would not know of this use.
+    let copy = copy_of(&*edit.tenant(source.tenant, Guard::originals(source.tenant))?, source)?;
     if source.tenant == edit.id() {
         return Some(source.id);
     }
-    // A write that edits, unshares or deletes it meanwhile would not know of this use.
-    edit.claims.begin_use(Shared::Originals(source.tenant));
     let id = edit.copy_of(source).unwrap_or_else(|| edit.take_id());
     edit.put(id, copy);
     Some(id)

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, net::Ipv4Addr};
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Tenant,
+    Caller, Edit, Guard, Tenant,
     http::Result,
     resources::floating_ips,
     state::{FloatingIp, Key, Recall},
@@ -54,8 +54,9 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
 
 /// Deletes this tenant's floating IP if it is recalled.
 pub(super) fn obey(edit: &mut Edit<'_>, id: Id) {
-    let owner =
-        edit.get(id).and_then(|it: &FloatingIp| edit.cloud.tenant(it.public.network.tenant));
+    let owner = edit
+        .get(id)
+        .and_then(|it: &FloatingIp| edit.others(Guard::Refresh).tenant(it.public.network.tenant));
     if owner.is_some_and(|it| is_recalled(&it, edit, edit.object_ref(id))) {
         floating_ips::delete_idle(edit, id);
     }

@@ -21,30 +21,13 @@ pub struct Memory {
     draws: Cell<u128>,
 }
 
-impl Cloud for Memory {
+impl meshgate_neutron::Site for Memory {
     fn now(&self) -> u64 {
         1_800_000_000
     }
 
     fn random(&self) -> [u8; 16] {
         self.draws.replace(self.draws.get() + 1).to_le_bytes()
-    }
-
-    fn tenant(&self, id: TenantId) -> Option<Tenant> {
-        self.tenants.get(&id).cloned()
-    }
-
-    fn tenants(&self) -> Vec<Tenant> {
-        self.tenants.values().cloned().collect()
-    }
-
-    fn external_tenants(&self) -> Vec<Tenant> {
-        self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
-    }
-
-    /// The harness refreshes them before the next request.
-    fn stale_copies(&self, _: TenantId) -> Vec<ObjectRef> {
-        Vec::new()
     }
 
     fn overlay_mtu(&self) -> Option<u16> {
@@ -69,10 +52,6 @@ impl Cloud for Memory {
         self.agents.clone()
     }
 
-    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr> {
-        self.addresses.0.range(first..=last).map(|it| *it.0).collect()
-    }
-
     fn is_active(&self, _: ObjectRef, _: &Port) -> bool {
         true
     }
@@ -91,6 +70,29 @@ impl Cloud for Memory {
 
     fn base_url(&self) -> String {
         "http://api".into()
+    }
+}
+
+impl Cloud for Memory {
+    fn tenant(&self, id: TenantId) -> Option<Tenant> {
+        self.tenants.get(&id).cloned()
+    }
+
+    fn tenants(&self) -> Vec<Tenant> {
+        self.tenants.values().cloned().collect()
+    }
+
+    fn external_tenants(&self) -> Vec<Tenant> {
+        self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
+    }
+
+    /// The harness refreshes them before the next request.
+    fn stale_copies(&self, _: TenantId) -> Vec<ObjectRef> {
+        Vec::new()
+    }
+
+    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr> {
+        self.addresses.0.range(first..=last).map(|it| *it.0).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use super::{
     read_address, references, require_unused, status, unsupported, word,
 };
 use crate::{
-    Caller, Edit, Error, Request, Response,
+    Caller, Edit, Error, Guard, Request, Response,
     http::{Field, Fields, Method, Result},
     resources::{
         Call, Collection, View,
@@ -166,7 +166,7 @@ fn create_port(
     let value = |name| call.fields.filled(name).map(|it| it.value.clone());
     let network_of = |subnet: Field<'_>| {
         let text = Collection::uuid_text(subnet)?;
-        let owner = edit.owner_of(text);
+        let owner = edit.owner_of(text, |_| Guard::Needless);
         let id = SUBNETS.find_for(call.caller, &owner, text, crate::access::Operation::See)?;
         Ok::<_, Error>(json!(owner.get::<Subnet>(id).map(|it| owner.uuid(it.object.network))))
     };

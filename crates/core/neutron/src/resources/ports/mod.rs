@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, View, dns, floating_ips, lbaas, networks::NETWORKS};
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     access::Operation,
     directory,
     http::{Field, Fields, Result},
@@ -131,7 +131,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 
 fn read_network(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Id> {
     let text = Collection::uuid_text(field)?;
-    let owner = edit.owner_of(text);
+    let owner = edit.owner_of(text, |_| Guard::Needless);
     let id = NETWORKS.find_for(caller, &owner, text, Operation::See)?;
     let is_owner = caller.is_admin() || owner.head().project == caller.project;
     if !is_owner && !owner.grants(id, Access::Shared, &caller.project) {

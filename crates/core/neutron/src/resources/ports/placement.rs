@@ -6,7 +6,7 @@ use meshgate_model::{
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error, Tenant, Whereabouts,
+    Edit, Error, Guard, Tenant, Whereabouts,
     http::{Field, Result},
     resources::Call,
     state::{HostBinding, Port},
@@ -124,7 +124,10 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
     for other in edit.namesakes(id, own) {
         let theirs = match other.tenant == edit.id() {
             true => hosts_of(edit, other.id),
-            false => edit.cloud.tenant(other.tenant).map_or(vec![], |it| hosts_of(&it, other.id)),
+            false => edit
+                .others(Guard::Derived)
+                .tenant(other.tenant)
+                .map_or(vec![], |it| hosts_of(&it, other.id)),
         };
         if port.object.placed_on().any(|host| theirs.contains(&host) && !before.contains(&host)) {
             let message = format!(

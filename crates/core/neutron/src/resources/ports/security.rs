@@ -6,7 +6,7 @@ use meshgate_model::{AddressClaim, AddressPair, HostId, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error, directory,
+    Edit, Error, Guard, directory,
     http::{Field, Fields, Result},
     resources::{Call, Collection, groups},
     sharing,
@@ -38,7 +38,7 @@ fn default_group(edit: &mut Edit<'_>, project: &str) -> Result<Id> {
     if project.is_empty() {
         return Ok(groups::ensure_default(edit));
     }
-    let home = directory::tenant(edit.cloud, project);
+    let home = directory::tenant(edit.others(Guard::Refresh), project);
     let group = home.ids(Key::DefaultGroup).next().ok_or_else(sharing::groups::not_ready)?;
     Ok(sharing::groups::local_id(edit, home.object_ref(group)))
 }
@@ -46,7 +46,7 @@ fn default_group(edit: &mut Edit<'_>, project: &str) -> Result<Id> {
 /// A port keeps a group that an admin has put it in, although its project does not see that.
 fn read_group(edit: &mut Edit<'_>, port: &Port, call: Call<'_>, field: Field<'_>) -> Result<Id> {
     let uuid = Collection::uuid_text(field)?;
-    let copy = directory::locate(edit.cloud, uuid).and_then(|it| edit.copy_of(it));
+    let copy = edit.locate(uuid).and_then(|it| edit.copy_of(it));
     let kept = copy.filter(|it| port.object.groups.contains(it));
     kept.map_or_else(|| sharing::groups::find(edit, call.caller, uuid), Ok)
 }
@@ -55,7 +55,7 @@ fn read_group(edit: &mut Edit<'_>, port: &Port, call: Call<'_>, field: Field<'_>
 fn are_stateless(edit: &Edit<'_>, groups: &[Id]) -> Result<bool> {
     let is_stateless = |&id: &Id| {
         let source = edit.original(id);
-        edit.tenant(source.tenant)
+        edit.tenant(source.tenant, Guard::Refresh)
             .is_some_and(|it| it.get(source.id).is_some_and(|it: &Group| it.is_stateless))
     };
     match groups.iter().filter(|it| is_stateless(it)).count() {

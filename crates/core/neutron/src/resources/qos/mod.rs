@@ -11,7 +11,7 @@ use super::{
     rbac,
 };
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Caller, Edit, Error, Guard, Tenant,
     access::{Operation, authorize},
     http::{Field, Method, Result},
     sharing,
@@ -119,7 +119,7 @@ pub fn read(edit: &mut Edit<'_>, old: Option<Id>, call: Call<'_>) -> Result<Opti
     }
     // That is how an operator imposes a limit.
     if let Some(source) = old.map(|it| edit.original(it))
-        && let Some(owner) = edit.tenant(source.tenant)
+        && let Some(owner) = edit.tenant(source.tenant, Guard::originals(source.tenant))
         && authorize(call.caller, &owner, source.id, Operation::See).is_err()
     {
         let refusal =

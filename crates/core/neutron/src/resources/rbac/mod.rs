@@ -14,7 +14,7 @@ use super::{
     subnet_pools::{self, SUBNET_POOLS},
 };
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     access::Operation,
     http::{Field, Result},
     state::{Access, Common, EVERYONE, Key, Kind, Network, Policy},
@@ -68,7 +68,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let target = read_target(call)?;
 
     let uuid = Collection::uuid_text(call.fields.require("object_id")?)?;
-    let owner = edit.owner_of(uuid);
+    let owner = edit.owner_of(uuid, |_| Guard::Needless);
     of.find_for(call.caller, &owner, uuid, Operation::See)?;
     require_owner(call.caller, &owner.head().project)?;
     let resource = of.find_for(call.caller, edit, uuid, Operation::Change)?;

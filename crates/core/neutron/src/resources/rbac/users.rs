@@ -3,7 +3,7 @@
 use meshgate_model::{Id, TenantId};
 
 use crate::{
-    Edit, Error, Resource, Shared, Tenant, directory,
+    Cloud, Edit, Error, Guard, Resource, Shared, Tenant, directory,
     http::Result,
     resources::ports::security,
     state::{Access, EVERYONE, FloatingIp, Key, Network, Policy, Port, QosPolicy, Router, Rule},
@@ -26,40 +26,39 @@ pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
     if is_default && access == Access::External && target == EVERYONE {
         return refuse("Default external networks must be shared to everyone".into());
     }
-    exclude_new_users(edit, resource);
+    let others = exclude_new_users(edit, resource);
 
     let edit = &*edit;
     // As in Neutron, a QoS policy's own project counts as a user of its share with everyone.
     let counts_owner = target == EVERYONE && edit.get::<QosPolicy>(resource).is_some();
     let loser = |guest: TenantId| {
-        let project = user(edit, guest, old).filter(|_| guest != edit.id() || counts_owner)?;
+        let project =
+            user(edit, others, guest, old).filter(|_| guest != edit.id() || counts_owner)?;
         (!edit.grants(resource, access, &project)).then_some(project)
     };
     let found = match target == EVERYONE {
         true => (edit.guests.keys().copied().find_map(loser))
-            .or_else(|| edit.cloud.tenants().iter().map(Tenant::id).find_map(loser)),
+            .or_else(|| others.tenants().iter().map(Tenant::id).find_map(loser)),
         false => loser(directory::tenant_id(target)),
     };
     found.map_or(Ok(()), |project| refuse(format!("Project {project} uses it")))
 }
 
-/// Has the write saved only if no other tenant has begun to use the resource meanwhile.
-fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
+/// The other tenants. The write is saved only if none has begun to use the resource meanwhile.
+fn exclude_new_users<'a>(edit: &mut Edit<'a>, resource: Id) -> &'a dyn Cloud {
     match edit.resource(resource) {
-        Some(it) if it.may_be_copied() => {
-            edit.claims.exclude_new_users(Shared::Originals(edit.id()))
-        }
+        Some(it) if it.may_be_copied() => edit.others(Guard::Users(Shared::Originals(edit.id()))),
         Some(Resource::Network(it)) if it.external => {
-            edit.claims.exclude_new_users(Shared::ExternalNetworks)
+            edit.others(Guard::Users(Shared::ExternalNetworks))
         }
         // Its users are in this tenant.
-        Some(Resource::Network(_)) => {}
-        _ => edit.claims.lock_pools(),
+        Some(Resource::Network(_)) => edit.others(Guard::Needless),
+        _ => edit.lock_pools(),
     }
 }
 
 /// The project whose tenant is `guest`, if it uses a resource in the way that `policy` allows.
-fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
+fn user(edit: &Edit<'_>, others: &dyn Cloud, guest: TenantId, policy: &Policy) -> Option<String> {
     let at = edit.object_ref(policy.resource);
     let among = |tenant: &Tenant, users: Vec<Id>| {
         users
@@ -72,7 +71,7 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
         among(holder, own.map(|it| it.0).collect())
     };
     let at_home = |users: &dyn Fn(&Tenant) -> Vec<Id>| {
-        let home = edit.tenant(guest)?;
+        let home = if guest == edit.id() { Tenant::clone(edit) } else { others.tenant(guest)? };
         among(&home, users(&home)).map(|_| home.head().project.clone())
     };
     let rules = |home: &Tenant| {
@@ -110,7 +109,7 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
                         .any(|&it| holder.original(it) == at)
                 })
             };
-            let holders = edit.with_others(edit.cloud.tenants_concerning(guest));
+            let holders = edit.with_others(others.tenants_concerning(guest));
             (at_home(&own_ports).or_else(|| at_home(&rules)))
                 .or_else(|| holders.iter().find_map(abroad))
         }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::{settle_distant_ports, settle_subnets};
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Caller, Edit, Error, Guard, Tenant,
     http::{Field, Fields, Result},
     ranges,
     resources::{
@@ -93,7 +93,7 @@ fn assign_ipv6(
         let is_routed = |it: Cow<'_, Tenant>| {
             it.get(held.subnet.id).is_some_and(|it: &Subnet| it.object.is_routed)
         };
-        let was_reachable = edit.tenant(held.subnet.tenant).is_some_and(is_routed);
+        let was_reachable = edit.tenant(held.subnet.tenant, Guard::Needless).is_some_and(is_routed);
         edit.claims.release_ipv6(held.subnet, held.address, was_reachable);
     }
     if let (None, Some((external, subnet, wanted))) = (router.ipv6_address, wish) {
@@ -166,7 +166,7 @@ fn disconnect(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             "Gateway cannot be updated for router {}, since a gateway to external network {} is \
              required by one or more floating IPs.",
             edit.uuid(id),
-            crate::directory::uuid(edit.cloud, edit, held.network)
+            edit.uuid_of(held.network)
         );
         return Err(Error::conflict("RouterExternalGatewayInUseByFloatingIp", message));
     }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{Call, Collection, View, groups::GROUPS};
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Guard,
     access::Operation,
     http::{Field, Result},
     sharing,
@@ -55,7 +55,12 @@ pub static RULES: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let group = call.fields.require("security_group_id")?.str()?;
-    GROUPS.find_for(call.caller, &edit.owner_of(group), group, Operation::Change)?;
+    GROUPS.find_for(
+        call.caller,
+        &edit.owner_of(group, |_| Guard::Needless),
+        group,
+        Operation::Change,
+    )?;
     let group = GROUPS.find(edit, group)?;
     let find = |edit: &mut Edit<'_>, field: Field<'_>| {
         if field.name == "remote_group_id" {

@@ -10,7 +10,7 @@ use super::{
     ports::{self, PORTS},
 };
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Caller, Edit, Error, Guard, Tenant,
     access::Operation,
     http::{Field, Result},
     state::{Common, Key, Kind, Port, Trunk},
@@ -88,7 +88,7 @@ fn enabled(edit: &Edit<'_>, id: Id) -> Result<Trunk> {
 /// A trunk's ports move in one write, and a write changes one tenant.
 fn find_port(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Id> {
     let uuid = Collection::uuid_text(field)?;
-    let owner = edit.owner_of(uuid);
+    let owner = edit.owner_of(uuid, |_| Guard::Needless);
     let id = PORTS.find_for(caller, &owner, uuid, Operation::Change)?;
     if owner.is_implied(id) {
         return Err(field.invalid("The port is a router's or a floating IP's"));
