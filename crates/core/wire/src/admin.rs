@@ -99,7 +99,13 @@ pub enum Answer {
     Trace(Trace),
     Flows(Flows),
     Capture(Capture),
-    Traffic(Traffic),
+    Traffic {
+        #[serde(flatten)]
+        sum: Traffic,
+        /// What its totals are made of. Release 0.3.0 does not say.
+        #[serde(default)]
+        meters: Option<Vec<ListenerMeter>>,
+    },
     /// The fault is set.
     Done,
     /// The question cannot be answered.
@@ -165,6 +171,17 @@ impl Traffic {
             request_errors: self.request_errors.saturating_add(other.request_errors),
         }
     }
+}
+
+/// What one host has counted for one listener, since that meter began at zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListenerMeter {
+    /// As in [`Meter::id`](crate::ledger::Meter::id).
+    pub id: u64,
+    /// Whose.
+    pub listener: Uuid,
+    /// They only rise, and have no active connections.
+    pub totals: Traffic,
 }
 
 /// What an agent holds.

@@ -29,6 +29,7 @@ mod settings;
 mod space;
 mod tap_names;
 mod ties;
+mod totals;
 mod view;
 mod write;
 

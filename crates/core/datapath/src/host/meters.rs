@@ -15,7 +15,7 @@ use std::{
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 use meshgate_wire::{
-    admin::Traffic,
+    admin::{ListenerMeter, Traffic},
     ledger::{Continuity, Meter, Scope},
     offload::Tail,
 };
@@ -187,6 +187,13 @@ impl Meters {
         };
         let [bytes_out, total_connections, bytes_in, request_errors] = totals_of(self.line(place));
         Traffic { bytes_out, total_connections, bytes_in, request_errors, active_connections: 0 }
+    }
+
+    /// `None` if it has counted nothing here.
+    pub fn listener_meter(&self, listener: ObjectRef) -> Option<ListenerMeter> {
+        let born = self.line(*self.places.get(&(listener, LISTENER))?)[BORN].load(Relaxed);
+        let id = self.words[TABLE_ID].load(Relaxed).wrapping_add(born);
+        Some(ListenerMeter { id, listener: listener.uuid(), totals: self.read_listener(listener) })
     }
 
     /// A tail that has not left with its head comes again, one segment at a time.

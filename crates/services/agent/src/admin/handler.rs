@@ -101,7 +101,8 @@ impl Handler {
             }
             Query::Traffic { listeners } => {
                 let ids = Vec::from_iter(listeners.into_iter().filter_map(ObjectRef::from_uuid));
-                Answer::Traffic(workers.inspect(move |role, _| role.traffic(&ids, now())))
+                let (sum, meters) = workers.inspect(move |role, _| role.traffic(&ids, now()));
+                Answer::Traffic { sum, meters: Some(meters) }
             }
             Query::Flows { port, limit } => {
                 let (port, limit) = (port_of(port)?, limit.min(MAX_FLOWS_LISTED));

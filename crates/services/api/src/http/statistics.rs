@@ -1,19 +1,22 @@
-//! A load balancer's statistics. No store has them: the API asks the project's hosts, and adds their answers up.
+//! A load balancer's statistics. The API asks the project's hosts, and adds their answers to the saved totals.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::HostId;
+use meshgate_model::{HostId, ObjectRef, Outcome};
 use meshgate_neutron::{Caller, Error, Response};
-use meshgate_wire::admin::{Answer, Query, Traffic};
+use meshgate_wire::admin::{Answer, ListenerMeter, Query, Traffic};
+use meshgate_writer::View;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use super::Server;
 
 /// How long a request may wait for its turn and take.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How fast one project's requests may save totals, so that they fill no store with history.
+const SAVED_BYTES_PER_S: f64 = (1 << 20) as f64;
 
 /// What a request that [needs them](meshgate_neutron::Request::needs_statistics) reads from the store.
 #[derive(Deserialize)]
@@ -22,21 +25,83 @@ struct Sources {
     listeners: Vec<Uuid>,
 }
 
-/// Replaces those sources by their sum. A dead host has no connections, and must not hide the others'.
+#[derive(Default)]
+struct Survey {
+    readings: Vec<(HostId, ListenerMeter)>,
+    /// The active connections, and the totals of hosts that name no meters.
+    unsaved: Traffic,
+}
+
+/// Replaces those sources by their sum.
 pub async fn gather(server: &Server, caller: &Caller, read: Response) -> Result<Response, Error> {
     let Ok(Sources { hosts, listeners }) = serde_json::from_slice(&read.body) else {
         return Ok(read);
     };
-    let survey = async {
+    let gathering = async {
         let _turn = server.surveys.enter(caller.project.clone()).await;
-        server.links.survey(hosts, &Query::Traffic { listeners }).await
+        loop {
+            let before = server.engine.current().await?;
+            let listeners = Vec::from_iter(listeners.iter().filter_map(|&it| before.locate(it)));
+            let Survey { readings, unsaved } = survey(server, &before, &hosts, &listeners).await?;
+            if let Some(totals) = save(server, &before, &listeners, &readings).await? {
+                return Ok::<_, Error>(totals.plus(unsaved));
+            }
+        }
     };
-    let no_answer = || Error::unavailable("The project's hosts do not answer. Try again.");
-    let answers = timeout(PATIENCE, survey).await.map_err(|_| no_answer())?;
-    let parts = answers.iter().filter_map(|(_, answer)| match answer {
-        Some(Answer::Traffic(part)) => Some(*part),
-        _ => None,
-    });
-    let sum = parts.reduce(Traffic::plus).or(answers.is_empty().then(Traffic::default));
-    Ok(Response::json(200, &json!({"stats": sum.ok_or_else(no_answer)?})))
+    let sum = timeout(PATIENCE, gathering).await.map_err(|_| no_answer())??;
+    Ok(Response::json(200, &json!({"stats": sum})))
+}
+
+fn no_answer() -> Error {
+    Error::unavailable("The project's hosts do not answer. Try again.")
+}
+
+/// A dead host has no connections, and must not hide the others'.
+async fn survey(
+    server: &Server,
+    view: &View,
+    own: &[HostId],
+    listeners: &[ObjectRef],
+) -> Result<Survey, Error> {
+    let former = listeners.iter().flat_map(|&it| view.hosts_with_totals(it));
+    let hosts =
+        BTreeSet::from_iter(former.filter(|&it| view.is_present(it)).chain(own.iter().copied()));
+    let query = Query::Traffic { listeners: listeners.iter().map(|it| it.uuid()).collect() };
+    let (mut found, mut is_heard) = (Survey::default(), own.is_empty());
+    for (host, answer) in server.links.survey(hosts.into_iter().collect(), &query).await {
+        let Some(Answer::Traffic { sum, meters }) = answer else { continue };
+        let active = Traffic { active_connections: sum.active_connections, ..Traffic::default() };
+        found.unsaved = found.unsaved.plus(if meters.is_some() { active } else { sum });
+        found.readings.extend(meters.into_iter().flatten().map(|it| (host, it)));
+        is_heard = true;
+    }
+    is_heard.then_some(found).ok_or_else(no_answer)
+}
+
+/// `None` if the hosts must be asked again.
+async fn save(
+    server: &Server,
+    before: &View,
+    listeners: &[ObjectRef],
+    readings: &[(HostId, ListenerMeter)],
+) -> Result<Option<Traffic>, Error> {
+    loop {
+        let view = server.engine.current().await?;
+        let Some((totals, transaction)) = view.add_up(before, listeners, readings) else {
+            return Ok(None);
+        };
+        if transaction.globals.is_empty() {
+            return Ok(Some(totals));
+        }
+        match server.engine.send(&transaction).await {
+            Outcome::Saved(_) => {
+                let bytes: usize =
+                    transaction.globals.iter().flat_map(|it| &it.1).map(Vec::len).sum();
+                sleep(Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_S)).await;
+                return Ok(Some(totals));
+            }
+            Outcome::Refused(why) => return Err(Error::unavailable(why.to_string())),
+            Outcome::Conflict | Outcome::Unknown => {}
+        }
+    }
 }

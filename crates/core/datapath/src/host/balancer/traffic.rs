@@ -3,7 +3,10 @@
 use std::{mem, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId};
-use meshgate_wire::{admin::Traffic, packet::Ip};
+use meshgate_wire::{
+    admin::{ListenerMeter, Traffic},
+    packet::Ip,
+};
 
 use super::limits::{Holder, Limits};
 use crate::{
@@ -111,5 +114,10 @@ impl Host {
             ..self.executor.meters.read_listener(*listener)
         };
         listeners.iter().map(of).fold(Traffic::default(), Traffic::plus)
+    }
+
+    /// The meters that the totals of that are made of.
+    pub fn listener_meters(&self, listeners: &[ObjectRef]) -> Vec<ListenerMeter> {
+        listeners.iter().filter_map(|&it| self.executor.meters.listener_meter(it)).collect()
     }
 }

@@ -19,7 +19,7 @@ use meshgate_datapath::{
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
-    admin::{Capture, Counters, Trace, TraceQuery, Traffic},
+    admin::{Capture, Counters, ListenerMeter, Trace, TraceQuery, Traffic},
     digest::Digests,
     ledger::{Continuity, Meter},
     offload::{Burst, Tail},
@@ -421,8 +421,8 @@ impl Inspect for HostShell {
         self.vms.check_trace(query, trace)
     }
 
-    fn traffic(&self, listeners: &[ObjectRef], now: Duration) -> Traffic {
-        self.host.traffic(listeners, now)
+    fn traffic(&self, listeners: &[ObjectRef], now: Duration) -> (Traffic, Vec<ListenerMeter>) {
+        (self.host.traffic(listeners, now), self.host.listener_meters(listeners))
     }
 
     fn flows(
