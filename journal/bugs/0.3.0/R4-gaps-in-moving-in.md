@@ -1,9 +1,12 @@
-# R4: gaps in moving in (open)
+# R4: a guest from OVN had no metadata
 
-**Found by** an outside test of the connectors. [The known issues](../../../docs/known-issues.md#gaps-in-moving-in) say how it shows.
+**Found by** an outside test of the connectors.
 
-**Cause,** by reading. OVN's leases route the metadata address by Neutron's metadata port, for which nobody answers ARP.
+**How it showed.** A switched guest reached no metadata until its next lease.
 
-**Fix.** None has been tried yet.
+**Cause.** OVN's leases route the metadata address by Neutron's metadata port, for which nobody answered ARP.
 
-**Test.** The case R4, which is expected to fail.
+**Fix.** The import notes that address in the subnet, and a host with a proxy answers for it while no VM has it. That holds on a provider network too, where Neutron had kept the address from physical machines.
+The next import mends a subnet that an earlier one has brought.
+
+**Test.** The case R4.

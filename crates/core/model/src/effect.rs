@@ -180,6 +180,7 @@ impl Object {
                 address_mode: _,
                 ra_mode: _,
                 is_routed: _,
+                metadata_hop: _,
                 unknown: _,
             }) => None,
             Self::AddressGroup(AddressGroup { prefixes, unknown: _ }) => {

@@ -166,6 +166,9 @@ pub struct Subnet {
     /// It is an IPv6 prefix from a shared pool, which gateways route to this tenant. That never changes.
     #[schema(12)]
     pub is_routed: bool,
+    /// The address of Neutron's metadata port, by which leases from before an import route to that service.
+    #[schema(13)]
+    pub metadata_hop: Option<IpAddr>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -27,6 +27,9 @@ pub use crate::resources::ports::ROUTER_INTERFACE;
 /// shared network their ports are kept.
 pub const SERVERS: [&str; 2] = ["network:dhcp", "network:distributed"];
 
+/// The attribute that an import adds to a subnet, for [`metadata_hop`](meshgate_model::Subnet::metadata_hop).
+pub const METADATA_HOP: &str = "metadata_hop";
+
 /// A resource as Neutron shows it.
 pub type Attributes = Map<String, Value>;
 

@@ -149,7 +149,17 @@ fn create(
         }
         _ => {}
     }
+    set_metadata_hop(edit, id, all)?;
     remove_unasked_policies(edit, id)
+}
+
+fn set_metadata_hop(edit: &mut Edit<'_>, id: Id, all: &Attributes) -> Result<()> {
+    if let Some(mut subnet) = edit.get::<Subnet>(id).cloned() {
+        subnet.object.metadata_hop =
+            Fields::new(all).optional(super::METADATA_HOP, Field::address)?;
+        edit.put(id, subnet);
+    }
+    Ok(())
 }
 
 /// Undoes what an earlier import has brought, if Neutron cannot have it beside this resource. Its own step may come later.
@@ -225,6 +235,7 @@ fn update(
     if let Some(tags) = all.get("tags") {
         Request::set_common(edit, of, id, Fields::new(&one("tags", tags.clone())))?;
     }
+    set_metadata_hop(edit, id, all)?;
     remove_unasked_policies(edit, id)
 }
 

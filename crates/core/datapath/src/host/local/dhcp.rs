@@ -34,7 +34,7 @@ fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
         && dhcp::Request::parse(&packet).is_none_or(|it| it.client() == port.mac)
 }
 
-/// What ARP says of the server's address, or of the proxy's, while no router and no VM has that.
+/// What ARP says of the server's address, the proxy's, or a former lease's way to that, while no router and no VM has that.
 pub fn server_mac(
     request: &Request,
     address: Ipv4Addr,
@@ -44,8 +44,15 @@ pub fn server_mac(
     if request.settings.has_proxy && is_service_address(address.into()) {
         return Some(spare);
     }
-    // On a bridged network it may be a physical machine's, which answers for itself.
-    lease(request).filter(|it| it.server == address && tenant.wire(port.network).is_none())?;
+    let mut subnets = port.fixed_ips.iter().filter_map(|ip| tenant.subnet(ip.subnet, port.network));
+    let is_hop =
+        request.settings.has_proxy && subnets.any(|it| it.metadata_hop == Some(address.into()));
+    // On a bridged network the server's may be a physical machine's, which answers for itself.
+    let is_server = lease(request).is_some_and(|it| it.server == address)
+        && tenant.wire(port.network).is_none();
+    if !is_hop && !is_server {
+        return None;
+    }
     if tenant.ports.has_unsecured() {
         let asked = request.link.destination;
         let is_known = tenant.ports.neighbour(port.network, address.into()).is_some();
