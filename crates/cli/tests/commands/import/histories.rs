@@ -1,6 +1,6 @@
 //! Random histories in Neutron. A second cloud makes them, and its lists are served under ids like Neutron's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_client::Method;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -81,26 +81,27 @@ fn read(cloud: &Cloud, path: &str) -> Vec<Value> {
     reply.as_object().unwrap().values().next().unwrap().as_array().unwrap().clone()
 }
 
-/// With ids of version 4, and without what an import makes anew.
-fn read_all(cloud: &Cloud) -> Lists {
-    fn translate(value: &mut Value) {
-        match value {
-            Value::String(text) if text.len() == 36 && text.parse::<Uuid>().is_ok() => {
-                text.replace_range(14..15, "4")
-            }
-            Value::Array(all) => {
-                all.iter_mut().for_each(translate);
-                all.sort_by_cached_key(Value::to_string);
-            }
-            Value::Object(all) => {
-                all.retain(|name, _| {
-                    !["revision_number", "updated_at", "ip_allocation"].contains(&&**name)
-                });
-                all.values_mut().for_each(translate);
-            }
-            _ => {}
+/// Gives it ids of version 4, and leaves out what an import makes anew.
+fn translate(value: &mut Value) {
+    match value {
+        Value::String(text) if text.len() == 36 && text.parse::<Uuid>().is_ok() => {
+            text.replace_range(14..15, "4")
         }
+        Value::Array(all) => {
+            all.iter_mut().for_each(translate);
+            all.sort_by_cached_key(Value::to_string);
+        }
+        Value::Object(all) => {
+            all.retain(|name, _| {
+                !["revision_number", "updated_at", "ip_allocation"].contains(&&**name)
+            });
+            all.values_mut().for_each(translate);
+        }
+        _ => {}
     }
+}
+
+fn read_all(cloud: &Cloud) -> Lists {
     let list = |path| {
         let mut rows = read(cloud, path);
         rows.retain(|it| it["project_id"] != "");
@@ -108,6 +109,23 @@ fn read_all(cloud: &Cloud) -> Lists {
         (path, rows)
     };
     LISTS.map(list).into()
+}
+
+/// A project of which Neutron has no default group gets one of Meshgate's own, as it is at first.
+fn unasked_groups(cloud: &Cloud, wanted: &Lists) -> Vec<Value> {
+    let is_unasked = |group: &Value| {
+        let is_its_default =
+            |it: &Value| it["name"] == "default" && it["project_id"] == group["project_id"];
+        is_its_default(group)
+            && group["id"].as_str().unwrap().as_bytes()[14] == b'8'
+            && group["revision_number"] == 1
+            && !wanted["security-groups"].iter().any(is_its_default)
+    };
+    let mut ids = Value::from_iter(
+        read(cloud, "security-groups").into_iter().filter(is_unasked).map(|it| it["id"].clone()),
+    );
+    translate(&mut ids);
+    serde_json::from_value(ids).unwrap()
 }
 
 fn send_any(source: &Cloud, random: &mut StdRng, public: &str) -> Option<u16> {
@@ -164,12 +182,15 @@ fn play(seed: u64) {
             both.neutron.edit("quotas", |rows| rows.push(json!({"project_id": project})));
         }
         both.import("").expect(0, &[]);
+        let unasked = unasked_groups(&both.cloud, &wanted);
         for (path, mut rows) in read_all(&both.cloud) {
-            // A project that has lost its default group gets one unasked.
             rows.retain(|it| {
-                wanted[path].contains(it)
-                    || it["name"] != "default" && it["belongs_to_default_sg"] != true
+                !unasked.contains(&it["id"]) && !unasked.contains(&it["security_group_id"])
             });
+            assert_eq!(
+                BTreeSet::from_iter(rows.iter().map(|it| it["id"].as_str())).len(),
+                rows.len()
+            );
             let differs = |one: &[Value], other: &[Value]| {
                 Value::from_iter(one.iter().filter(|it| !other.contains(it)).cloned())
             };
