@@ -40,9 +40,15 @@ pub async fn run(Args { address, at, within, output, connection }: Args) -> Resu
         [("address", Some(address)), ("at", at), ("within_s", within.map(|it| it.to_string()))];
     let request = Request::get_with("/meshgate/v1/whois", parameters);
     let ask = async |server| client.attempt(server, &request).await.into_result()?.json::<Whois>();
-    let answers = join_all((0..client.urls().len()).map(ask)).await.into_iter().rev();
-    let best = answers.max_by_key(|it| it.as_ref().ok().map(|it| (it.certain, it.holders.len())));
-    let whois = best.context("no API server is given")??;
+    let answers = join_all((0..client.urls().len()).map(ask)).await;
+    let others = Vec::from_iter(answers.iter().flatten().filter(|it| it.certain).cloned());
+    let rank = |it: &Result<Whois, _>| it.as_ref().ok().map(|it| (it.certain, it.holders.len()));
+    let mut whois =
+        answers.into_iter().rev().max_by_key(rank).context("no API server is given")??;
+    // Servers differ only if a clock was wrong.
+    if others.iter().any(|it| !it.names_the_same_as(&whois)) {
+        (whois.certain, whois.holders) = (false, Whois::holders_of(others));
+    }
     output.print(&whois, render)?;
     Ok(!whois.holders.is_empty())
 }
@@ -73,7 +79,7 @@ fn render(Whois { at, certain, holders }: &Whois) -> String {
         (_, false) if holders.is_empty() => unknown,
         (table, true) => table,
         (table, false) => format!(
-            "{table}\nUNCERTAIN: these had it before or after {at}. The logs have a gap there, or agents were behind."
+            "{table}\nUNCERTAIN: these had it before or after {at}. The logs have a gap there or differ, or agents were behind."
         ),
     }
 }

@@ -166,3 +166,24 @@ pub struct Whois {
     /// Oldest first.
     pub holders: Vec<Holder>,
 }
+
+impl Whois {
+    /// Whether both have the same ports or subnets as holders.
+    pub fn names_the_same_as(&self, other: &Self) -> bool {
+        let ids = |it: &Self| {
+            std::collections::BTreeSet::from_iter(it.holders.iter().map(|it| it.assignment.id))
+        };
+        ids(self) == ids(other)
+    }
+
+    /// Those of several answers, oldest first. An assignment that an earlier answer has is not taken again.
+    pub fn holders_of(answers: impl IntoIterator<Item = Self>) -> Vec<Holder> {
+        let mut all = Vec::<Holder>::new();
+        for Self { mut holders, .. } in answers {
+            holders.retain(|new| all.iter().all(|it| it.assignment != new.assignment));
+            all.append(&mut holders);
+        }
+        all.sort_by(|a, b| a.since.cmp(&b.since));
+        all
+    }
+}

@@ -22,29 +22,37 @@ use uuid::Uuid;
 
 use super::{
     assignments,
-    clock::{self, Reading, Time},
+    clock::{self, Reading},
+    coverage::{self, Reach},
     lingering::{self, Ending},
 };
 
-/// `coverage` has the times in which this server was following the store, and `covered` the revision at their end.
+/// `eras` has those of an assignment's start and end, unless both are the first.
 /// A port is in `deleted_ports` from when it is first seen, without an end, since this server may miss its deletion.
-pub const SCHEMA: &str = "
+/// `imported_ports` has the id that clients know, by the one that hosts do.
+const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS assignments (prefix TEXT, holder TEXT, json TEXT, since INTEGER, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_prefix ON assignments (prefix, since);
     CREATE INDEX IF NOT EXISTS by_end ON assignments (until, holder);
-    CREATE TABLE IF NOT EXISTS coverage (since INTEGER PRIMARY KEY, until INTEGER);
+    CREATE TABLE IF NOT EXISTS eras (assignment INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TRIGGER IF NOT EXISTS forget_eras AFTER DELETE ON assignments
+        BEGIN DELETE FROM eras WHERE assignment = old.rowid; END;
     CREATE TABLE IF NOT EXISTS deleted_ports (port TEXT PRIMARY KEY, project TEXT, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_deletion ON deleted_ports (until);
+    CREATE TABLE IF NOT EXISTS imported_ports (port TEXT PRIMARY KEY, shown TEXT);
+    CREATE INDEX IF NOT EXISTS by_shown ON imported_ports (shown);
+    CREATE TRIGGER IF NOT EXISTS forget_import AFTER DELETE ON deleted_ports
+        BEGIN DELETE FROM imported_ports WHERE port = old.port; END;
     CREATE TABLE IF NOT EXISTS lingering (prefix TEXT, json TEXT, since INTEGER, ended INTEGER,
         revision INTEGER, host INTEGER, until INTEGER);
     CREATE INDEX IF NOT EXISTS lingering_by_prefix ON lingering (prefix);
     CREATE INDEX IF NOT EXISTS lingering_by_end ON lingering (until);
-    CREATE TABLE IF NOT EXISTS covered AS SELECT NULL AS revision, NULL AS until;
     CREATE TABLE IF NOT EXISTS clock AS
         SELECT ifnull(max(until), CAST(unixepoch('subsec') * 1000 AS INTEGER)) AS sure_ms FROM coverage;";
 
-/// Confirmations that are further apart have a gap between them.
-const MAX_SILENCE_MS: i64 = 4_000;
+pub fn schema() -> String {
+    [coverage::SCHEMA, SCHEMA].concat()
+}
 
 pub struct Sample {
     pub view: Arc<View>,
@@ -83,67 +91,38 @@ pub fn log(
 ) -> Result<()> {
     if logged.is_none() || clock::is_just_opened(db)? {
         logged = None;
-        db.execute("UPDATE opening SET covered_until = NULL", [])?;
+        coverage::interrupt(db)?;
     }
     for Sample { view, clocks, stale, follows_gap } in samples {
         if follows_gap {
-            db.execute("UPDATE opening SET covered_until = NULL", [])?;
+            coverage::interrupt(db)?;
         }
-        let Time { sure, has_gone_back, .. } = clock::advance(db, clocks)?;
-        let at = clocks.time_of_day.as_millisecond();
-        if !has_gone_back {
-            take_back_future(db, sure.as_millisecond(), at)?;
-        }
+        let (sure, at) = (clock::advance(db, clocks)?.sure, clocks.time_of_day.as_millisecond());
+        coverage::enter(db, at)?;
         if logged.is_none() {
             end_those_gone(db, &view, at)?;
         }
         log_changes(db, (&logged.take().unwrap_or_default(), &view), at)?;
         let view = logged.insert(view);
-        if let Some(stale) = stale.filter(|_| !has_gone_back) {
-            cover(db, view.revision().0, at - stale.as_millis() as i64, at)?;
+        if let Some(stale) = stale {
+            coverage::extend(db, view.revision().0, at - stale.as_millis() as i64, at)?;
             lingering::confirm(db, view, at)?;
-            let expired = sure.as_millisecond() - i64::from(days) * 86_400_000;
-            for table in ["assignments", "coverage", "deleted_ports", "lingering"] {
-                db.execute(&format!("DELETE FROM {table} WHERE until < ?"), [expired])?;
-            }
-            db.execute("UPDATE coverage SET since = ?1 WHERE since < ?1", [expired])?;
+            expire(db, sure.as_millisecond() - i64::from(days) * 86_400_000)?;
         }
     }
     Ok(())
 }
 
-/// After a gap the log is whole only from `now`, which is the time that it gives to what it had missed.
-/// But a time in which the store has not changed is no gap.
-fn cover(db: &Connection, revision: u64, confirmed: i64, now: i64) -> Result<()> {
-    let covered: Option<i64> =
-        db.query_row("SELECT covered_until FROM opening", [], |row| row.get(0))?;
-    let same = "SELECT revision IS ? AND until IS (SELECT until FROM coverage ORDER BY since DESC) FROM covered";
-    let is_unchanged: bool = db.query_row(same, [revision], |row| row.get(0))?;
-    if covered >= Some(confirmed) || now - confirmed > MAX_SILENCE_MS {
-        return Ok(());
-    }
-    let until: i64 = if is_unchanged || covered >= Some(confirmed - MAX_SILENCE_MS) {
-        let extend = "UPDATE coverage SET until = max(until, ?)
-            WHERE since = (SELECT max(since) FROM coverage) RETURNING until";
-        db.query_row(extend, [confirmed], |row| row.get(0))?
-    } else {
-        db.execute("INSERT OR IGNORE INTO coverage VALUES (?1, ?1)", [now]).map(|_| now)?
-    };
-    db.execute("UPDATE opening SET covered_until = ?", [until])?;
-    db.execute("UPDATE covered SET revision = ?, until = ?", (revision, until))?;
-    Ok(())
-}
-
-/// Once the time of day has been set back, what it had dated too late counts as having happened in a gap.
-fn take_back_future(db: &Connection, sure: i64, now: i64) -> Result<()> {
-    let last = "SELECT until FROM coverage ORDER BY since DESC LIMIT 1";
-    if db.query_row(last, [], |row| row.get(0)).optional()? > Some(now) {
-        db.execute("DELETE FROM coverage WHERE since >= ?", [now])?;
-        let redate = "UPDATE assignments SET since = min(since, ?1), until = min(until, ?1) WHERE since > ?1 OR until > ?1";
-        let end = if db.execute(redate, [now])? > 0 { sure - 1 } else { now };
-        db.execute("UPDATE coverage SET until = max(since, ?1 - 1) WHERE until >= ?1", [end])?;
-        db.execute("UPDATE covered SET until = ? - 1", [now])?;
-        db.execute("UPDATE opening SET covered_until = NULL", [])?;
+fn expire(db: &Connection, before: i64) -> Result<()> {
+    coverage::expire(db, before)?;
+    // A slow clock may have dated its end.
+    db.execute(
+        "DELETE FROM assignments WHERE until < ? AND NOT EXISTS (SELECT 1 FROM eras, former_coverage
+            WHERE assignment = assignments.rowid AND era >= first AND era < last)",
+        [before],
+    )?;
+    for table in ["deleted_ports", "lingering"] {
+        db.execute(&format!("DELETE FROM {table} WHERE until < ?"), [before])?;
     }
     Ok(())
 }
@@ -193,6 +172,10 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
                     "INSERT INTO deleted_ports VALUES (?, ?, NULL) ON CONFLICT DO UPDATE SET until = NULL WHERE until NOT NULL",
                 )?
                 .execute((new.object_ref(id).uuid().to_string(), new.project_of(id)))?;
+                if let Some(shown) = new.imported_as(id) {
+                    db.prepare_cached("INSERT OR IGNORE INTO imported_ports VALUES (?, ?)")?
+                        .execute([new.object_ref(id).uuid(), shown].map(|it| it.to_string()))?;
+                }
             } else if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
                 let mut insert =
                     db.prepare_cached("INSERT OR REPLACE INTO deleted_ports VALUES (?, ?, ?)")?;
@@ -224,12 +207,20 @@ fn set(
         if open.remove(&json).is_none() {
             let mut begin =
                 db.prepare_cached("INSERT INTO assignments VALUES (?, ?, ?, ?, NULL)")?;
-            begin.execute((it.prefix.to_string(), &holder, json, at))?;
+            let row = begin.insert((it.prefix.to_string(), &holder, json, at))?;
+            db.prepare_cached(
+                "INSERT OR REPLACE INTO eras SELECT ?, number, number FROM era WHERE number > 0",
+            )?
+            .execute([row])?;
         }
     }
     for row in open.into_values() {
         db.prepare_cached("UPDATE assignments SET until = ? WHERE rowid = ?")?
             .execute((at, row))?;
+        db.prepare_cached(
+            "INSERT INTO eras SELECT ?, 0, number FROM era WHERE number > 0 ON CONFLICT DO UPDATE SET last = excluded.last",
+        )?
+        .execute([row])?;
         lingering::begin(db, row, ending)?;
     }
     Ok(())
@@ -237,7 +228,7 @@ fn set(
 
 pub fn projects_of_deleted(db: &Connection, ports: Vec<Uuid>) -> Result<HashMap<Uuid, String>> {
     let (mut find, mut all) =
-        (db.prepare("SELECT project FROM deleted_ports WHERE port = ?")?, HashMap::new());
+        (db.prepare("SELECT project FROM deleted_ports WHERE port = ?1 OR port IN (SELECT port FROM imported_ports WHERE shown = ?1)")?, HashMap::new());
     for port in ports {
         all.extend(find.query_row([port.to_string()], |row| Ok((port, row.get(0)?))).optional()?);
     }
@@ -246,27 +237,46 @@ pub fn projects_of_deleted(db: &Connection, ports: Vec<Uuid>) -> Result<HashMap<
 
 /// Whether the log has come as far as the end of that window.
 pub fn has_reached(db: &Connection, question: Question) -> Result<bool> {
-    let any = "SELECT EXISTS (SELECT 1 FROM coverage WHERE until >= ?)";
-    Ok(db.query_row(any, [question.window().1], |row| row.get(0))?)
+    coverage::has_reached(db, question.window().1)
 }
 
-pub fn whois(db: &Connection, question: Question) -> Result<Whois> {
-    let (Question { address, port, at, .. }, (earliest, end)) = (question, question.window());
-    let bound =
-        |sql: &str, time: i64| db.query_row(sql, [time], |row| row.get::<_, Option<i64>>(0));
-    let covered_until = |time| bound("SELECT max(until) FROM coverage WHERE since <= ?", time);
-    let resumed = bound("SELECT min(since) FROM coverage WHERE until >= ?", end)?;
-    let certain = covered_until(earliest)? >= Some(end);
-    // What began in a gap is logged with the time of the gap's end. Before the log began, nothing is known.
-    let latest = covered_until(end)?.and(resumed).unwrap_or_default().max(end);
+/// The ids by which clients knew those of these ports that were imported.
+pub fn shown_ids(db: &Connection, ports: BTreeSet<Uuid>) -> Result<HashMap<Uuid, Uuid>> {
+    let (mut find, mut all) =
+        (db.prepare("SELECT shown FROM imported_ports WHERE port = ?")?, HashMap::new());
+    for port in ports {
+        if let Some(shown) =
+            find.query_row([port.to_string()], |row| row.get::<_, String>(0)).optional()?
+        {
+            all.insert(port, shown.parse()?);
+        }
+    }
+    Ok(all)
+}
 
+/// It is certain only if one era has the whole window, and no other says otherwise.
+pub fn whois(db: &Connection, question: Question) -> Result<Whois> {
+    let (mut eras, at) = (Vec::new(), format!("{:.3}", question.at));
+    for reach in coverage::of(db, question.window())? {
+        let (certain, holders) = in_era(db, question, &reach)?;
+        eras.push(Whois { at: at.clone(), certain, holders });
+    }
+    let agree = eras.iter().all(|it| it.names_the_same_as(&eras[0]));
+    let certain = agree && eras.iter().any(|it| it.certain);
+    Ok(Whois { at, certain, holders: Whois::holders_of(eras) })
+}
+
+fn in_era(db: &Connection, question: Question, reach: &Reach) -> Result<(bool, Vec<Holder>)> {
+    let (Question { address, port, .. }, (earliest, _)) = (question, question.window());
     let mut find = db.prepare(
-        "SELECT json, since, until FROM assignments
-         WHERE prefix = ? AND since <= ? AND (until IS NULL OR until >= ?) ORDER BY since",
+        "SELECT json, since, until FROM assignments LEFT JOIN eras ON assignment = assignments.rowid
+         WHERE prefix = ?1 AND (ifnull(first, 0), since) <= (?2, ?3)
+         AND (until IS NULL OR (ifnull(last, 0), until) >= (?2, ?4))",
     )?;
     let (mut holders, mut former) = (Vec::new(), Vec::new());
     for prefix in std::iter::successors(Some(IpNet::from(address)), IpNet::supernet) {
-        for row in find.query_map((prefix.to_string(), latest, earliest), |row| row.try_into())? {
+        let values = (prefix.to_string(), reach.era, reach.latest, earliest);
+        for row in find.query_map(values, |row| row.try_into())? {
             holders.push(holder(row?)?);
         }
         for row in lingering::at(db, prefix, earliest)? {
@@ -281,10 +291,9 @@ pub fn whois(db: &Connection, question: Question) -> Result<Whois> {
     };
     holders.retain(fits);
     former.retain(|it| fits(it) && holders.iter().all(|own| own.assignment.id != it.assignment.id));
-    let certain = certain && former.is_empty();
+    let certain = reach.is_whole && former.is_empty();
     holders.extend(former);
-    holders.sort_by(|a, b| a.since.cmp(&b.since));
-    Ok(Whois { at: format!("{at:.3}"), certain, holders })
+    Ok((certain, holders))
 }
 
 fn holder((json, since, until): (String, i64, Option<i64>)) -> Result<Holder> {

@@ -6,6 +6,7 @@
 mod addresses;
 mod assignments;
 mod clock;
+mod coverage;
 mod database;
 mod feeder;
 mod gaps;
@@ -108,8 +109,11 @@ impl Ledger {
         tasks: &mut JoinSet<Result<()>>,
     ) -> Result<Arc<Self>> {
         let usage = Database::start(dir.join("usage.sqlite"), usage::SCHEMA, args.ledger_file_gib)?;
-        let addresses =
-            Database::start(dir.join("addresses.sqlite"), addresses::SCHEMA, args.ledger_file_gib)?;
+        let addresses = Database::start(
+            dir.join("addresses.sqlite"),
+            &addresses::schema(),
+            args.ledger_file_gib,
+        )?;
         let ledger = Arc::new(Self {
             engine,
             links,
@@ -236,10 +240,18 @@ impl Ledger {
         }
 
         let view = self.engine.latest().unwrap_or(view);
+        let is_gone = |port: &Uuid| project_of(&view, *port).is_none();
+        let gone = with_effort(Effort::Heavy, || {
+            meters.iter().map(|it| it.port).filter(is_gone).collect()
+        });
+        // The other file's failure is reported elsewhere, and must cost no count.
+        let shown =
+            self.addresses.run(|db| addresses::shown_ids(db, gone)).await.unwrap_or_default();
         let mut payers = HashMap::new();
         with_effort(Effort::Heavy, || {
             for meter in &mut meters {
-                meter.port = view.locate(meter.port).map_or(meter.port, |it| view.uuid(it));
+                let own = view.locate(meter.port).map_or(meter.port, |it| view.uuid(it));
+                meter.port = shown.get(&meter.port).copied().unwrap_or(own);
                 payers.extend(meter.payer.map(|it| (meter.port, TenantId(it))));
             }
         });

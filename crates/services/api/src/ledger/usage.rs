@@ -6,6 +6,7 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, HashMap},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use uuid::Uuid;
 
 use super::{
-    clock::{self, Reading, Time},
+    clock::{Reading, Time},
     periods::{Range, Unit},
 };
 
@@ -39,7 +40,11 @@ pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS silences (host INTEGER PRIMARY KEY, name TEXT, since INTEGER, until INTEGER);
     CREATE TABLE IF NOT EXISTS readings (host INTEGER PRIMARY KEY, name TEXT, at INTEGER, table_id INTEGER);
     CREATE TABLE IF NOT EXISTS gaps (name TEXT, since INTEGER, until INTEGER, is_lost INTEGER);
-    CREATE TABLE IF NOT EXISTS setback (id INTEGER PRIMARY KEY, by_ms INTEGER, read_ms INTEGER);
+    CREATE TABLE IF NOT EXISTS last_reading AS SELECT NULL AS ms;
+    CREATE TABLE IF NOT EXISTS jumps (since INTEGER, until INTEGER);
+    CREATE TABLE IF NOT EXISTS setback (id INTEGER PRIMARY KEY, from_ms INTEGER, to_ms INTEGER, believed_ms INTEGER, was_fast INTEGER);
+    CREATE TABLE IF NOT EXISTS brought_forward (unit INTEGER, start INTEGER, to_start INTEGER, series INTEGER,
+        sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER);
     CREATE TABLE IF NOT EXISTS backdated (hour INTEGER, series INTEGER,
         sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER,
         PRIMARY KEY (hour, series)) WITHOUT ROWID;
@@ -131,8 +136,9 @@ pub fn add(
     began: Reading,
     took: Duration,
 ) -> Result<Time> {
+    let mut rises = Vec::new();
     let (at, time @ Time { sure, latest, has_gone_back }) =
-        (began.time_of_day, clock::advance(db, began)?);
+        (began.time_of_day, setback::advance(db, began, &mut rises)?);
     let (forgotten, read_by) = (Unit::Day.kept_since(sure), at + took);
     // The ledger has not grown younger with the time of day.
     let aged_until = if has_gone_back { latest + began.uptime + took } else { read_by };
@@ -144,7 +150,6 @@ pub fn add(
     let mut save = db.prepare("INSERT OR REPLACE INTO meters VALUES (?, ?, ?, ?, ?, ?, ?)")?;
     let mut find_series = db.prepare("SELECT id FROM series WHERE port = ? AND address = ?")?;
     let mut add_series = db.prepare("INSERT INTO series VALUES (NULL, '', ?, ?)")?;
-    let mut rises = Vec::new();
     // Each table is walked in the order of its key.
     meters.sort_unstable_by_key(|it| it.id);
     for Meter { id, port, scope, age_ms, totals, .. } in meters {
@@ -173,33 +178,15 @@ pub fn add(
         rises.push((series, [0, 1, 2, 3].map(|at| totals[at].saturating_sub(before[at]))));
     }
     rises.retain(|(_, rise)| *rise != [0; 4]);
-    if has_gone_back {
-        setback::note(db, &rises, (at, latest))?;
-    } else {
-        rises.extend(setback::end(db, at)?);
-    }
+    setback::note(db, &rises, at)?;
     rises.sort_unstable();
-    let mut raise =
-        db.prepare(&format!("INSERT INTO usage VALUES (?, ?, ?, ?, ?, ?, ?) {}", or_add()))?;
     for unit in Unit::ALL {
         let expired = db.execute(
             "DELETE FROM usage WHERE unit = ? AND start < ?",
             (unit as u8, unit.kept_since(sure).as_second()),
         )?;
         let start = unit.around(at)?.0.as_second();
-        // What a wrong time of day has filed in the future counts now.
-        let mut take = db.prepare(&format!(
-            "DELETE FROM usage WHERE unit = ? AND start > ? RETURNING series, {TOTALS}"
-        ))?;
-        let early: Vec<_> = take
-            .query_map(
-                (unit as u8, if has_gone_back { i64::MAX } else { start }),
-                series_and_totals,
-            )?
-            .collect::<Result<_, _>>()?;
-        for &(series, [a, b, c, d]) in rises.iter().chain(&early) {
-            raise.execute((unit as u8, start, series, a, b, c, d))?;
-        }
+        rises.iter().try_for_each(|&rise| raise(db, (unit as u8, start), rise))?;
         if unit == Unit::Month && expired > 0 {
             let used = "SELECT series FROM usage WHERE unit = ? UNION SELECT series FROM meters";
             db.execute(&format!("DELETE FROM series WHERE id NOT IN ({used})"), [unit as u8])?;
@@ -207,6 +194,17 @@ pub fn add(
     }
     db.execute("DELETE FROM meters WHERE changed < ?", [forgotten.as_second()])?;
     Ok(time)
+}
+
+fn raise(
+    db: &Connection,
+    (unit, start): (u8, i64),
+    (series, [a, b, c, d]): (i64, [u64; 4]),
+) -> Result<()> {
+    static SQL: LazyLock<String> =
+        LazyLock::new(|| format!("INSERT INTO usage VALUES (?, ?, ?, ?, ?, ?, ?) {}", or_add()));
+    db.prepare_cached(&SQL)?.execute((unit, start, series, a, b, c, d))?;
+    Ok(())
 }
 
 /// Ends an `INSERT` of totals.

@@ -9,7 +9,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use meshgate_datapath::{MAX_METERS, meters_in_copy};
@@ -41,6 +41,9 @@ struct Saved {
     copies: Vec<TableCopy>,
     /// The tables before this one, back to the last that has no copy of its end.
     whole: Vec<u64>,
+    /// The date of the newest copy of an earlier table. That ended before this was read.
+    last_stop: Option<SystemTime>,
+    read_at: Instant,
 }
 
 pub struct SavedMeters(Arc<OnceLock<Saved>>);
@@ -57,11 +60,14 @@ impl SavedMeters {
     /// Adds those that `meters` lacks, from the copies that are not older than `idle_s`.
     /// Returns [`Continuity::saved`](meshgate_wire::ledger::Continuity::saved).
     pub fn add_to(&self, meters: &mut Vec<Meter>, idle_s: Option<u64>) -> Option<Vec<u64>> {
-        let Saved { copies, whole } = self.0.get()?;
+        let Saved { copies, whole, last_stop, read_at } = self.0.get()?;
         let mut ids = BTreeSet::from_iter(meters.iter().map(|it| it.id));
         for copy in copies {
-            let age = copy.made.elapsed().unwrap_or_default();
-            if age <= idle_s.map_or(KEPT, Duration::from_secs).min(KEPT) {
+            // The time of day may have jumped since that stop, so it only tells a ledger that a copy is very old.
+            let before_stop = last_stop.and_then(|it| it.duration_since(copy.made).ok());
+            let least = before_stop.unwrap_or_default() + read_at.elapsed();
+            let age = copy.made.elapsed().ok().filter(|&it| it > KEPT).unwrap_or(least);
+            if least <= idle_s.map_or(KEPT, Duration::from_secs).min(KEPT) {
                 let lost = copy.meters.iter().filter(|it| ids.insert(it.id));
                 meters.extend(
                     lost.map(|it| Meter { age_ms: it.age_ms + age.as_millis() as u64, ..*it }),
@@ -99,7 +105,8 @@ impl Saved {
                 "cannot write {NOTE}, so a bill may not say what a reboot has lost: {error}"
             );
         }
-        Self { copies, whole }
+        let last_stop = copies.iter().find(|it| it.table != table).map(|it| it.made);
+        Self { copies, whole, last_stop, read_at: Instant::now() }
     }
 }
 

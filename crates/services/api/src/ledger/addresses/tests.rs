@@ -9,7 +9,7 @@ fn second(second: i64) -> Timestamp {
 
 fn ledger() -> Connection {
     let db = Connection::open_in_memory().unwrap();
-    prepare(&db, SCHEMA).unwrap();
+    prepare(&db, &schema()).unwrap();
     db.execute("UPDATE clock SET sure_ms = ?", [second(0).as_millisecond()]).unwrap();
     db
 }
@@ -101,7 +101,7 @@ fn a_wide_pair_holds_no_address_that_the_gateways_carry() {
 #[test]
 fn a_transaction_that_the_log_had_no_room_for_leaves_a_gap() {
     let db = Connection::open_in_memory().unwrap();
-    prepare(&db, SCHEMA).unwrap();
+    prepare(&db, &schema()).unwrap();
     let (sender, mut samples) = tokio::sync::mpsc::channel(1);
     let mut feeder = crate::ledger::Feeder::new(sender);
     let spans = [1, 2, 1].map(|shown| {
@@ -112,4 +112,35 @@ fn a_transaction_that_the_log_had_no_room_for_leaves_a_gap() {
         db.query_row("SELECT count(*) FROM coverage", [], |row| row.get::<_, u8>(0)).unwrap()
     });
     assert_eq!(spans, [1, 1, 2]);
+}
+
+#[test]
+fn a_holder_that_a_wrong_time_of_day_has_dated_makes_no_other_time_certain_of_it() {
+    let held = |db: &_, times| hold(db, ("floating_ip", "192.0.2.1/32"), times);
+    // It was slow, and dates this into a time at which nobody had the address.
+    let db = ledger();
+    follow(&db, 0..=50);
+    run(&db, (20..=30).map(|it| (it, it)));
+    held(&db, [22, 28]);
+    run(&db, (60..=70).map(|it| (it, it)));
+    assert_eq!([10, 25, 40, 55, 65].map(|at| ask(&db, at, 1).0), [true, false, true, false, true]);
+
+    // It was fast, and this has happened at about 25.
+    let db = ledger();
+    follow(&db, 0..=20);
+    run(&db, (3_620..=3_630).map(|it| (it, it)));
+    held(&db, [3_622, 3_628]);
+    run(&db, (31..=50).map(|it| (it, it)));
+    assert_eq!([10, 25, 40].map(|at| ask(&db, at, 1)), [(true, 0), (false, 0), (true, 0)]);
+}
+
+#[test]
+fn a_slow_clock_changes_no_answer_about_the_time_after_an_outage() {
+    let db = ledger();
+    follow(&db, 0..=5);
+    follow(&db, 65..=90);
+    hold(&db, ("floating_ip", "192.0.2.1/32"), [70, 80]);
+    run(&db, (45..=49).map(|it| (it, it)));
+    run(&db, (95..=99).map(|it| (it, it)));
+    assert_eq!([75, 85].map(|at| ask(&db, at, 1)), [(true, 1), (true, 0)]);
 }

@@ -1,56 +1,148 @@
-//! What is read after the time of day has gone back into hours that had ended.
+//! What is read after the time of day has gone back. That clock may be slow now, or may have been fast before.
 //!
-//! That clock may be slow now, or may have been fast before. It was slow if it jumps forward again by as much.
-//! Those hours may have been billed meanwhile, so what was added to them then counts for the present.
+//! It may have been fast only if it returns into a time that it had jumped over. What it has filed in the future then
+//! counts for the present. It was slow after all if it jumps forward again by as much. That is then undone, and what was
+//! added to hours that had ended counts for the present, since those may have been billed meanwhile.
 
 use anyhow::Result;
 use jiff::Timestamp;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{TOTALS, Unit, or_add, series_and_totals};
+use super::{
+    super::clock::{self, Reading, Time},
+    TOTALS, Unit, or_add, raise, series_and_totals,
+};
 
 type Rise = (i64, [u64; 4]);
 
-/// The `rises` are being filed under `at`, although it has been as late as `latest`.
-pub fn note(db: &Connection, rises: &[Rise], (at, latest): (Timestamp, Timestamp)) -> Result<()> {
-    db.execute(
-        "INSERT INTO setback VALUES (0, ?2 - ?1, ?1) ON CONFLICT DO UPDATE SET read_ms = ?1",
-        [at, latest].map(Timestamp::as_millisecond),
+/// The two clocks may drift apart by so much between readings.
+const DRIFT_MS: i64 = 2_000;
+
+/// Advances the ledger's time, and adds to `rises` what a slow clock has filed in the past.
+pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Result<Time> {
+    let (at, uptime) = (reading.time_of_day.as_millisecond(), reading.uptime.as_millis() as i64);
+    let (last, ran): (i64, i64) = db.query_row(
+        "SELECT ifnull(ms, sure_ms), ?1 - ifnull(uptime_ms, ?1) FROM last_reading, clock, opening",
+        [uptime],
+        |row| row.try_into(),
     )?;
-    db.execute("DELETE FROM backdated WHERE hour < ?", [Unit::Hour.kept_since(at).as_second()])?;
+    db.execute("UPDATE last_reading SET ms = ?", [at])?;
+    let time = clock::advance(db, reading)?;
+    db.execute(
+        "DELETE FROM jumps WHERE until < ?",
+        [Unit::Month.kept_since(time.sure).as_millisecond()],
+    )?;
+    if at < last {
+        begin(db, reading.time_of_day, last, time)?;
+    } else if !end(db, at, last, rises)? && at - ran - last > DRIFT_MS {
+        db.execute("INSERT INTO jumps VALUES (?, ?)", [last, at - ran])?;
+    }
+    let doubted =
+        db.query_row("SELECT from_ms FROM setback WHERE NOT was_fast", [], |row| row.get(0));
+    Ok(match doubted.optional()?.map(Timestamp::from_millisecond).transpose()? {
+        Some(from) => Time { latest: time.latest.max(from), has_gone_back: true, ..time },
+        None => time,
+    })
+}
+
+/// The new time is believed once it has run for as long as the old one had beyond it.
+fn begin(db: &Connection, now: Timestamp, last: i64, time: Time) -> Result<()> {
+    let at = now.as_millisecond();
+    let (is_in_a_jump, jumped): (bool, i64) = db.query_row(
+        "SELECT ifnull(min(since) <= ?1, 0), ifnull(sum(min(until, ?2) - max(since, ?1)), 0)
+         FROM jumps WHERE until > ?1 AND since < ?2",
+        [at, last],
+        |row| row.try_into(),
+    )?;
+    let was_fast = is_in_a_jump && !time.has_gone_back;
+    let believed = if was_fast { last - jumped } else { last };
+    db.execute(
+        "INSERT OR IGNORE INTO setback VALUES (0, ?, ?, ?, ?)",
+        (last, at, believed, was_fast),
+    )?;
+    if !was_fast {
+        return Ok(());
+    }
+    for unit in Unit::ALL {
+        let place = (unit as u8, unit.around(now)?.0.as_second());
+        db.execute(
+            &format!("INSERT INTO brought_forward SELECT unit, start, ?2, series, {TOTALS} FROM usage WHERE unit = ?1 AND start > ?2"),
+            place,
+        )?;
+        let mut take = db.prepare(&format!(
+            "DELETE FROM usage WHERE unit = ? AND start > ? RETURNING series, {TOTALS}"
+        ))?;
+        for rise in Vec::from_iter(take.query_map(place, series_and_totals)?) {
+            raise(db, place, rise?)?;
+        }
+    }
+    Ok(())
+}
+
+/// The `rises` are being filed under `at`.
+pub fn note(db: &Connection, rises: &[Rise], at: Timestamp) -> Result<()> {
     let (hour, end) = Unit::Hour.around(at)?;
+    let has_ended = "SELECT EXISTS (SELECT 1 FROM setback WHERE ? <= from_ms)";
+    if !db.query_row(has_ended, [end.as_millisecond()], |row| row.get(0))? {
+        return Ok(());
+    }
+    db.execute("DELETE FROM backdated WHERE hour < ?", [Unit::Hour.kept_since(at).as_second()])?;
     let mut add =
         db.prepare(&format!("INSERT INTO backdated VALUES (?, ?, ?, ?, ?, ?) {}", or_add()))?;
-    for &(series, [a, b, c, d]) in rises.iter().filter(|_| end <= latest) {
+    for &(series, [a, b, c, d]) in rises {
         add.execute((hour.as_second(), series, a, b, c, d))?;
     }
     Ok(())
 }
 
-/// Takes out of the past what a slow clock has filed there, and returns it.
-pub fn end(db: &Connection, now: Timestamp) -> Result<Vec<Rise>> {
-    let ended = "DELETE FROM setback RETURNING read_ms + by_ms <= ?";
-    let was_slow = db.query_row(ended, [now.as_millisecond()], |row| row.get(0)).optional()?;
-    let mut take =
-        db.prepare(&format!("DELETE FROM backdated RETURNING series, {TOTALS}, hour"))?;
-    let taken = take.query_map([], |row| Ok((series_and_totals(row)?, row.get(5)?)))?;
-    let taken = taken.collect::<Result<Vec<(Rise, i64)>, _>>()?;
-    if was_slow != Some(true) {
-        return Ok(Vec::new());
-    }
-    let row = "(unit, start, series) = (?1, ?2, ?3)";
-    let mut delete =
-        db.prepare(&format!("DELETE FROM usage WHERE {row} AND ({TOTALS}) = (?4, ?5, ?6, ?7)"))?;
-    let less = Vec::from_iter(
-        TOTALS.split(", ").zip(4..).map(|(it, n)| format!("{it} = max(0, {it} - ?{n})")),
-    );
-    let mut lower = db.prepare(&format!("UPDATE usage SET {} WHERE {row}", less.join(", ")))?;
-    for &((series, [a, b, c, d]), hour) in &taken {
-        for unit in Unit::ALL {
-            let start = unit.around(Timestamp::from_second(hour)?)?.0.as_second();
-            let values = (unit as u8, start, series, a, b, c, d);
-            delete.execute(values).and_then(|_| lower.execute(values))?;
+/// Returns whether a slow clock has just been set right.
+fn end(db: &Connection, at: i64, last: i64, rises: &mut Vec<Rise>) -> Result<bool> {
+    let ended =
+        "DELETE FROM setback WHERE believed_ms <= ?1 RETURNING ?2 + from_ms - to_ms <= ?1, to_ms";
+    let Some((was_slow, to)): Option<(bool, i64)> =
+        db.query_row(ended, [at, last], |row| row.try_into()).optional()?
+    else {
+        return Ok(false);
+    };
+    if was_slow {
+        let mut backdated = db.prepare(&format!("SELECT series, {TOTALS}, hour FROM backdated"))?;
+        for row in backdated.query_map([], |row| Ok((series_and_totals(row)?, row.get(5)?)))? {
+            let (rise, hour) = row?;
+            for unit in Unit::ALL {
+                lower(
+                    db,
+                    (unit as u8, unit.around(Timestamp::from_second(hour)?)?.0.as_second()),
+                    rise,
+                )?;
+            }
+            rises.push(rise);
         }
+        let mut moved = db.prepare(&format!(
+            "SELECT series, {TOTALS}, unit, start, to_start FROM brought_forward"
+        ))?;
+        for row in moved.query_map([], |row| {
+            Ok((series_and_totals(row)?, row.get(5)?, row.get(6)?, row.get(7)?))
+        })? {
+            let (rise, unit, start, to_start) = row?;
+            lower(db, (unit, to_start), rise)?;
+            raise(db, (unit, start), rise)?;
+        }
+    } else {
+        db.execute("UPDATE jumps SET since = min(since, ?1), until = ?1 WHERE until > ?1", [to])?;
     }
-    Ok(taken.into_iter().map(|it| it.0).collect())
+    db.execute_batch("DELETE FROM backdated; DELETE FROM brought_forward")?;
+    Ok(was_slow)
+}
+
+fn lower(db: &Connection, (unit, start): (u8, i64), (series, [a, b, c, d]): Rise) -> Result<()> {
+    let (row, values) = ("(unit, start, series) = (?1, ?2, ?3)", (unit, start, series, a, b, c, d));
+    let less = TOTALS.split(", ").zip(4..).map(|(it, n)| format!("{it} = max(0, {it} - ?{n})"));
+    db.prepare_cached(&format!("DELETE FROM usage WHERE {row} AND ({TOTALS}) = (?4, ?5, ?6, ?7)"))?
+        .execute(values)?;
+    db.prepare_cached(&format!(
+        "UPDATE usage SET {} WHERE {row}",
+        Vec::from_iter(less).join(", ")
+    ))?
+    .execute(values)?;
+    Ok(())
 }

@@ -212,3 +212,16 @@ async fn times_of_a_ledger_with_90_000_ports() {
         }
     }
 }
+
+#[test]
+fn a_slow_clock_moves_no_earlier_traffic_although_the_server_was_once_down_for_longer() {
+    // It goes back into a time in which the server ran, or into the outage.
+    for wrong in [103, 50] {
+        let db = ledger_of(&[(1, 7, 0, 0)]);
+        (101..=106).for_each(|at| read(&db, clocks(at, at - 99), (7, 0, at as u64 - 100)));
+        read(&db, clocks(wrong, 8), (7, 0, 16));
+        read(&db, clocks(108, 9), (7, 0, 16));
+        let hours = [(0, 101), (101, 104), (104, 107), (107, 109)];
+        assert_eq!(hours.map(|(from, to)| sent(&db, from, to, 109)), [0, 3, 3, 10]);
+    }
+}
