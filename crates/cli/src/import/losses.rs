@@ -1,12 +1,14 @@
 //! Losses that no single resource shows, and that the rehearsal therefore cannot find.
 
+mod members;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_neutron::import::Attributes;
 use serde_json::Value;
 
-use super::kinds::{BALANCERS, Lists, MEMBERS, PORTS, ROUTERS, RULES};
+use super::kinds::{BALANCERS, Lists, PORTS, ROUTERS};
 use super::simplify::{INTERFACES, is_amphoras, named_balancer};
 use super::source::{owner, text};
 
@@ -21,7 +23,7 @@ const VMS_PER_ADDRESS: u64 = 100;
 pub fn find(lists: &Lists) -> Vec<(String, &'static str, String)> {
     let subnets = routed_subnets(lists).into_iter().map(|it| (ROUTED_SUBNETS, it));
     let vips = unserved_vips(lists).into_iter().map(|it| (BALANCERS, it));
-    let members = unreached_members(lists).into_iter().map(|it| (UNREACHED_MEMBERS, it));
+    let members = members::unreached(lists).into_iter().map(|it| (UNREACHED_MEMBERS, it));
     subnets
         .chain(vips)
         .chain(members)
@@ -38,7 +40,7 @@ pub fn explain(word: &str) -> &'static str {
             "Neutron routes it to the outside under its own addresses, and Meshgate would not."
         }
         UNREACHED_MEMBERS => {
-            "It is a virtual IP, or its security groups do not admit its load balancer's VIP."
+            "It has its address by a pair, has no way to its load balancer's VIP, or its security groups do not admit that."
         }
         CROWDED_ROUTERS => "It needs a public address for every 100 VMs, and too few are free.",
         _ => "Meshgate has none of these.",
@@ -159,78 +161,4 @@ fn unserved_vips(lists: &Lists) -> Vec<&Attributes> {
         .iter()
         .filter(|it| !imported.contains(text(it, "id")) && named_balancer(it).is_none());
     unknown.filter(|it| places(it, "fixed_ips").any(|it| served.contains(&it))).collect()
-}
-
-/// Those that an amphora reaches, and a VIP would not: a virtual IP, or a port that admits only other sources.
-fn unreached_members(lists: &Lists) -> Vec<&Attributes> {
-    let [balancers, pools, subnets] = [BALANCERS, "pools", "subnets"].map(|it| by_id(lists, it));
-    let (mut owners, mut paired, mut rules) =
-        (HashMap::<_, Vec<_>>::new(), HashSet::new(), HashMap::<_, Vec<_>>::new());
-    for port in all(lists, PORTS) {
-        entries(port, "fixed_ips", "ip_address")
-            .for_each(|it| owners.entry((owner(port), it)).or_default().push(port));
-        paired.extend(
-            entries(port, "allowed_address_pairs", "ip_address")
-                .map(|it| (owner(port), it.split('/').next().unwrap_or(it))),
-        );
-    }
-    for rule in all(lists, RULES).iter().filter(|it| text(it, "direction") == "ingress") {
-        rules.entry(text(rule, "security_group_id")).or_default().push(rule);
-    }
-    let is_shut = |member: &Attributes, port: &Attributes| {
-        let pool = pools.get(text(member, "pool_id"))?;
-        let balancer = balancers
-            .get(entries(pool, "loadbalancers", "id").next()?)
-            .filter(|it| text(it, "provider") != "ovn")?;
-        let mut vips = entries(balancer, "additional_vips", "ip_address")
-            .chain([text(balancer, "vip_address")]);
-        let vip: IpAddr = vips
-            .find(|it| it.contains(':') == text(member, "address").contains(':'))?
-            .parse()
-            .ok()?;
-        let groups = port.get("security_groups")?.as_array()?;
-        let own = Vec::from_iter(
-            groups.iter().filter_map(|it| rules.get(it.as_str()?)).flatten().copied(),
-        );
-        let protocol = if text(pool, "protocol") == "UDP" { ["udp", "17"] } else { ["tcp", "6"] };
-        let mut numbers =
-            ["protocol_port", "monitor_port"].into_iter().filter_map(|it| member.get(it)?.as_u64());
-        Some(numbers.any(|number| admit_only_others(&own, (protocol, number), vip)))
-    };
-    let is_lost = |member: &&Attributes| {
-        let (key, subnet) =
-            ((owner(member), text(member, "address")), subnets.get(text(member, "subnet_id")));
-        let is_near = |port: &&&Attributes| {
-            subnet.is_none_or(|it| text(it, "network_id") == text(port, "network_id"))
-        };
-        let ports = Vec::from_iter(owners.get(&key).into_iter().flatten().filter(is_near));
-        paired.contains(&key)
-            && ports.iter().all(|it| {
-                text(it, "device_id").is_empty() && text(it, "binding:host_id").is_empty()
-                    || text(it, "binding:vif_type") == "virtual"
-            })
-            || ports.iter().any(|it| is_shut(member, it) == Some(true))
-    };
-    all(lists, MEMBERS).iter().filter(is_lost).collect()
-}
-
-/// Whether ingress rules open a port to some prefix, but to none that has `source`.
-fn admit_only_others(
-    rules: &[&Attributes],
-    (protocol, port): ([&str; 2], u64),
-    source: IpAddr,
-) -> bool {
-    let applies = |rule: &&&Attributes| {
-        let [low, high] = ["port_range_min", "port_range_max"]
-            .map(|it| rule.get(it).and_then(Value::as_u64).unwrap_or(port));
-        (text(rule, "ethertype") == "IPv6") == source.is_ipv6()
-            && ["", protocol[0], protocol[1]].contains(&text(rule, "protocol"))
-            && (low..=high).contains(&port)
-            && text(rule, "remote_group_id").is_empty()
-    };
-    let prefixes = Vec::from_iter(
-        rules.iter().filter(applies).map(|it| text(it, "remote_ip_prefix").parse::<ipnet::IpNet>()),
-    );
-    !prefixes.is_empty()
-        && prefixes.iter().all(|it| it.as_ref().is_ok_and(|it| !it.contains(&source)))
 }
