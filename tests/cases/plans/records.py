@@ -2,6 +2,7 @@
 """Counts that a bill lacks, or has under another name, without a warning."""
 
 import json
+import signal
 import time
 
 from lab import hour, imports, play, rig, services, set_clock
@@ -22,10 +23,12 @@ def rebooted():
     cloud.reboot("h0").end()
     lab.well("h0")
     time.sleep(5)
-    billed = [lab.bill(red.port, it)[0] - old for it, old in zip(cloud.apis, before)]
+    billed = [lab.bill(red.port, it)[0] - old for it, old in zip(cloud.apis, before, strict=True)]
     usage = lab.usage()
     warnings = usage["gaps"] + usage["silent_hosts"]
-    return billed != [sent] * 2 and not warnings, f"of {sent} bytes sent before the reboot, the ledgers have {billed}; warnings: {warnings}"
+    return billed != [
+        sent
+    ] * 2 and not warnings, f"of {sent} bytes sent before the reboot, the ledgers have {billed}; warnings: {warnings}"
 
 
 def imported():
@@ -45,10 +48,42 @@ def imported():
     if rig.CONTROL:
         lab.cloud.command("usage")
     lab.api.must("DELETE", f"/ports/{port['id']}")
-    own, every = (json.loads(lab.cloud.command(f"usage {it} --json").stdout)["rows"] for it in (f"--port {port['id']}", "--by port"))
+    own, every = (
+        json.loads(lab.cloud.command(f"usage {it} --json").stdout)["rows"]
+        for it in (f"--port {port['id']}", "--by port")
+    )
     billed = sum(it["outside"]["sent_bytes"] for it in own)
     rows = [(it["project"], it["port"], it["outside"]["sent_bytes"]) for it in every]
     return billed < sent, f"the port {port['id']} sent {sent} bytes, and is billed {billed}; all rows: {rows}"
 
 
-play(rebooted, imported)
+def early_bill():
+    """A rack of hosts goes silent just before the hour's last reading, and the hour is billed as soon as it has ended.
+
+    In the control no host is silent. The server's clock is chosen so that an hour ends during the case.
+    """
+    lab = services.Lab(hosts=100)
+    red = lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h0")
+    end = (time.time() + 20) // 3600 * 3600 + 3600
+    ahead = int(end - time.time() - 15)
+    set_clock(lab, "a0", ahead)
+    time.sleep(6)
+    sent = services.send(red)[0]
+    time.sleep(end - 2.3 - ahead - time.time())
+    for host in [] if rig.CONTROL else lab.cloud.hosts[1:]:
+        lab.cloud.signal(host, signal.SIGSTOP)
+    time.sleep(end + 0.1 - ahead - time.time())
+
+    def bill(period):
+        usage = json.loads(lab.cloud.command(f"usage {period} --json").stdout)
+        return sum(it["outside"]["sent_bytes"] for it in usage["rows"]), len(usage["gaps"] + usage["silent_hosts"])
+
+    ended = f"--from {hour(end - 1)} --to {hour(end)}"
+    first = bill(ended)
+    time.sleep(5)
+    following, later = bill(f"--from {hour(end)}")[0], bill(ended)[0]
+    evidence = f"h0's VM sent {sent} bytes; the ended hour's bill had {first[0]}, with {first[1]} warnings, and the next hour's {following}"
+    return first[0] + following != sent, f"{evidence}; asked again, the ended hour has {later}"
+
+
+play(rebooted, imported, early_bill)

@@ -106,12 +106,7 @@ pub(crate) fn of_port(
     (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    // Its last hosts come first. Any other has let it go once it has the port's last placement.
-    let last = old.object.placed_on().count().max(1);
-    let may_have_it = |&(nth, host): &(usize, HostId)| {
-        nth < last || !view.applied.by(host).covers(tenant.id(), old.placed_at)
-    };
-    let hosts = old.object.own_hosts().enumerate().filter(may_have_it).map(|(_, host)| host);
+    let hosts = view.possible_hosts(tenant.id(), old);
     given_up(tenant, &old.object, lost(old, tenant.get(id)), hosts, at)
 }
 
@@ -180,6 +175,15 @@ impl View {
     /// The last revision that a host is known to have applied.
     pub fn applied_by(&self, host: HostId) -> meshgate_model::Revision {
         self.applied.by(host).revision
+    }
+
+    /// The hosts that may run a port's VM: its last ones, and any other until that has the port's last placement.
+    pub fn possible_hosts(&self, tenant: TenantId, port: &Port) -> impl Iterator<Item = HostId> {
+        let last = port.object.placed_on().count().max(1);
+        let may_have_it = move |&(nth, host): &(usize, HostId)| {
+            nth < last || !self.applied.by(host).covers(tenant, port.placed_at)
+        };
+        port.object.own_hosts().enumerate().filter(may_have_it).map(|(_, host)| host)
     }
 
     /// The enrolled hosts that may lack a release, with their names.

@@ -147,7 +147,7 @@ fn end_those_gone(db: &Connection, view: &View, at: i64) -> Result<()> {
         let resource = ObjectRef::from_uuid(holder.parse()?).unwrap_or_default();
         let held = view.tenant(resource.tenant).map(|it| assignments::of(it, resource.id));
         if held.is_none_or(|it| it.is_empty()) {
-            set(db, resource, Vec::new(), Ending { at, revision: view.revision(), host: None })?;
+            set(db, resource, Vec::new(), &Ending { at, revision: view.revision(), hosts: None })?;
         }
     }
     Ok(())
@@ -163,9 +163,14 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
         for id in ids {
             let held = assignments::of(new, id);
             if held != assignments::of(old, id) {
-                let host =
-                    old.get::<Port>(id).and_then(|it| it.object.binding).map(|it| it.host.id);
-                set(db, new.object_ref(id), held, Ending { at, revision: view.revision(), host })?;
+                let hosts_of = |port| view.possible_hosts(tenant, port).collect();
+                let hosts = old.resource(id).map(|_| old.get(id).map(hosts_of).unwrap_or_default());
+                set(
+                    db,
+                    new.object_ref(id),
+                    held,
+                    &Ending { at, revision: view.revision(), hosts },
+                )?;
             }
             if old.resource(id).is_none() && new.get::<Port>(id).is_some() {
                 db.prepare_cached(
@@ -194,7 +199,7 @@ fn set(
     db: &Connection,
     resource: ObjectRef,
     mut held: Vec<Assignment>,
-    ending: Ending,
+    ending: &Ending,
 ) -> Result<()> {
     let (holder, at) = (resource.uuid().to_string(), ending.at);
     let mut open = db

@@ -1,8 +1,10 @@
 //! Assignments that the store has ended, and that agents may still act on. Times are Unix milliseconds.
 
+use std::{cell::LazyCell, collections::HashMap};
+
 use anyhow::Result;
 use ipnet::IpNet;
-use meshgate_model::{HostId, Revision};
+use meshgate_model::{HostId, HostRole, Revision};
 use meshgate_writer::View;
 use rusqlite::Connection;
 
@@ -11,31 +13,47 @@ use super::assignments::passes_gateways;
 /// Any change may take this long to reach the agents, which a question's usual window allows for.
 const USUAL_DELAY_MS: i64 = 3_000;
 
-#[derive(Clone, Copy)]
+/// Stands for every host.
+const ANY_HOST: HostId = HostId(u64::MAX);
+
 pub struct Ending {
     pub at: i64,
     pub revision: Revision,
-    /// That of its port, if it has one.
-    pub host: Option<HostId>,
+    /// Those that may run its port. `None` if this server has missed its last state.
+    pub hosts: Option<Vec<HostId>>,
 }
 
-/// For this row of `assignments`.
-pub fn begin(db: &Connection, row: i64, Ending { at, revision, host }: Ending) -> Result<()> {
+/// For this row of `assignments`. It gets one for each host, or else one without any.
+pub fn begin(db: &Connection, row: i64, Ending { at, revision, hosts }: &Ending) -> Result<()> {
     let copy = "INSERT INTO lingering SELECT prefix, json, since, ?, ?, ?, NULL FROM assignments WHERE rowid = ?";
-    db.prepare_cached(copy)?.execute((at, revision.0, host.map(|it| it.0.cast_signed()), row))?;
+    let hosts = hosts.as_deref().unwrap_or(&[ANY_HOST]);
+    for host in hosts.iter().map(Some).chain(hosts.is_empty().then_some(None)) {
+        db.prepare_cached(copy)?.execute((
+            at,
+            revision.0,
+            host.map(|it| it.0.cast_signed()),
+            row,
+        ))?;
+    }
     Ok(())
 }
 
-/// Ends those that their host knows of, or else every gateway that would have to carry them.
+/// Ends those that their host knows of, or else every gateway that would have to carry them. A retired host is off.
 pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
+    let by_each = LazyCell::new(|| {
+        let hosts = view.hosts().filter(|(_, it)| it.role == HostRole::Host);
+        let mut all = HashMap::<_, _>::from_iter(hosts.map(|(id, _)| (id, view.applied_by(id))));
+        all.extend(all.values().copied().min().map(|least| (ANY_HOST, least)));
+        all
+    });
     let mut open = db.prepare_cached(
         "SELECT rowid, json, ended, revision, host FROM lingering WHERE until IS NULL",
     )?;
     let open: Vec<(i64, String, i64, u64, Option<i64>)> =
         open.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
     for (row, json, ended, revision, host) in open {
-        let applied =
-            host.map_or(view.live_revision(), |it| view.applied_by(HostId(it.cast_unsigned())));
+        let by_host = |it: i64| by_each.get(&HostId(it.cast_unsigned())).copied();
+        let applied = host.and_then(by_host).unwrap_or(view.live_revision());
         let is_known = applied.0 >= revision
             || view.cleared_revision().0 >= revision
                 && passes_gateways(&serde_json::from_str(&json)?);
@@ -52,7 +70,7 @@ pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
 /// Those that had ended before `time`, and may have been in use: each one's JSON, start and end.
 pub fn at(db: &Connection, prefix: IpNet, time: i64) -> Result<Vec<(String, i64, Option<i64>)>> {
     let mut find = db.prepare_cached(
-        "SELECT json, since, ended FROM lingering
+        "SELECT DISTINCT json, since, ended FROM lingering
          WHERE prefix = ?1 AND ended < ?2 AND ifnull(until >= ?2, ended + ?3 < (SELECT max(until) FROM coverage))",
     )?;
     let rows = find.query_map((prefix.to_string(), time, USUAL_DELAY_MS), |row| row.try_into())?;

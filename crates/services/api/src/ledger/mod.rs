@@ -143,6 +143,9 @@ impl Ledger {
     pub async fn usage(&self, range: Range, selection: Selection) -> Result<Usage> {
         if range.to > Timestamp::now() {
             self.collect(Whom::All).await?;
+        } else {
+            // A reading counts for the period in which it began.
+            drop(self.collected.lock().await);
         }
         let (from, to) = (range.from.to_string(), format!("{:.0}", range.to.min(Timestamp::now())));
         self.usage

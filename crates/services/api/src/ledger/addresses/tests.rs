@@ -37,8 +37,8 @@ fn hold(db: &Connection, (kind, prefix): (&str, &str), [since, until]: [i64; 2])
         "project": "", "id": Uuid::nil(), "name": "", "device_id": ""}]);
     for (held, at) in [(serde_json::from_value(held).unwrap(), since), (Vec::new(), until)] {
         let ending =
-            Ending { at: second(at).as_millisecond(), revision: Default::default(), host: None };
-        set(db, ObjectRef::default(), held, ending).unwrap();
+            Ending { at: second(at).as_millisecond(), revision: Default::default(), hosts: None };
+        set(db, ObjectRef::default(), held, &ending).unwrap();
         lingering::confirm(db, &View::default(), ending.at).unwrap();
     }
 }
