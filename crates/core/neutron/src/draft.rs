@@ -165,7 +165,7 @@ pub struct Edit<'a> {
     /// An import grants no NAT ranges. For those a router might take an address that Neutron has given out.
     pub(crate) is_import: bool,
     /// See [`Batch::outdated`](crate::import::Batch::outdated).
-    pub(crate) outdated: Vec<String>,
+    pub(crate) outdated: BTreeSet<TenantId>,
     /// The work that it has taken.
     pub(crate) steps: Steps,
 }

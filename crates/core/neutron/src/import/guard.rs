@@ -3,11 +3,11 @@
 //! Deleting a resource takes others along, as a group does its rules. So this judges what a write has
 //! done, whatever its steps were, and needs no list of what depends on what.
 
-use meshgate_model::Id;
+use meshgate_model::{Id, TenantId};
 
 use super::inventory;
 use crate::resources::COLLECTIONS;
-use crate::state::{Key, keys};
+use crate::state::{Common, Key, keys};
 use crate::{Edit, Error, Guard, Resource, Shared, directory, http::Result};
 
 const MAX_NAMED: usize = 10;
@@ -63,4 +63,11 @@ pub fn require_finished(edit: &Edit<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+impl Edit<'_> {
+    /// Whether this is an import, whose run leaves a resource of the project of `home` as Neutron has it.
+    pub(crate) fn leaves_as_in_neutron(&self, home: TenantId, resource: &Common) -> bool {
+        self.is_import && resource.imported.is_some() && !self.outdated.contains(&home)
+    }
 }

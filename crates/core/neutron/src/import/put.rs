@@ -96,6 +96,17 @@ pub(super) fn put(
         for (name, value) in defaults().into_iter().filter(|it| of.editable.contains(&it.0)) {
             given.entry(name).or_insert(value);
         }
+        // A port that is to be a VIP's or a subport comes without these, and must not keep a VM's.
+        let is_vips = edit.ids(Key::Names(id, Kind::Balancer)).next().is_some();
+        if of.kind == Kind::Port && !is_interface(all) && !is_vips {
+            for (name, value) in [
+                ("device_id", json!("")),
+                ("device_owner", json!("")),
+                ("admin_state_up", json!(true)),
+            ] {
+                given.entry(name).or_insert(value);
+            }
+        }
         return update(
             edit,
             of,

@@ -44,7 +44,8 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
     edit.require_format(Format::THIRD, "import", caller)?;
     edit.bootstrap(&batch.holder)?;
     if !edit.is_import {
-        (edit.is_import, edit.outdated) = (true, batch.outdated.clone());
+        edit.is_import = true;
+        edit.outdated = batch.outdated.iter().map(|it| crate::directory::tenant_id(it)).collect();
     }
     let with = |edit: &mut Edit<'_>, uuid: Uuid, work: fn(&mut Edit<'_>, &Caller, Id) -> _| {
         edit.imported_id(uuid).map_or(Ok(()), |id| work(edit, caller, id))

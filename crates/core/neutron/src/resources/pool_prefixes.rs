@@ -33,12 +33,7 @@ fn add(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
 
 fn remove(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
     let (mut pool, removed) = (edit.copy::<SubnetPool>(id)?, read(given)?);
-    let abroad = address_scopes::parts_of::<Subnet>(edit, edit.object_ref(id), pool.is_shared);
-    let is_hit = |it: &Subnet| removed.iter().any(|gone| overlap(gone, &it.object.cidr));
-    if abroad.iter().any(|it| is_hit(&it.1)) || edit.naming(id).any(|it| is_hit(it.1)) {
-        let message = "One or more of the prefixes to be removed is in use by a subnet.";
-        return Err(Error::new(400, "IllegalSubnetPoolPrefixUpdate", message));
-    }
+    require_no_subnet(edit, id, &|cidr| removed.iter().any(|gone| overlap(gone, cidr)))?;
     let (mut open, mut kept) = (std::mem::take(&mut pool.prefixes), Vec::new());
     while let Some(prefix) = open.pop() {
         if !removed.iter().any(|gone| overlap(gone, &prefix)) {
@@ -48,6 +43,24 @@ fn remove(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response>
         }
     }
     replace(edit, (id, pool), &kept, given)
+}
+
+/// Fails if a subnet of the pool `is_hit`, unless an import is about to bring its deletion.
+pub(super) fn require_no_subnet(
+    edit: &mut Edit<'_>,
+    id: Id,
+    is_hit: &dyn Fn(&IpNet) -> bool,
+) -> Result<()> {
+    let is_shared = edit.copy::<SubnetPool>(id)?.is_shared;
+    let abroad = address_scopes::parts_of::<Subnet>(edit, edit.object_ref(id), is_shared);
+    let own = edit.naming::<Subnet>(id).map(|(_, it)| (edit.id(), it));
+    let mut all = abroad.iter().map(|(at, it)| (at.tenant, it)).chain(own);
+    if all.any(|(home, it)| is_hit(&it.object.cidr) && !edit.leaves_as_in_neutron(home, &it.common))
+    {
+        let message = "One or more of the prefixes to be removed is in use by a subnet.";
+        return Err(Error::new(400, "IllegalSubnetPoolPrefixUpdate", message));
+    }
+    Ok(())
 }
 
 fn overlap(a: &IpNet, b: &IpNet) -> bool {

@@ -153,8 +153,12 @@ pub(super) fn save(
     if let Some(field) = fields.get("prefixes") {
         let prefixes = IpNet::aggregate(&field.list(MAX_PREFIXES, Field::cidr)?);
         let is_kept = |old: &IpNet| prefixes.iter().any(|new| new.contains(old));
-        if prefixes.is_empty() || !pool.prefixes.iter().all(is_kept) {
+        let shrinks = !pool.prefixes.iter().all(is_kept);
+        if prefixes.is_empty() || shrinks && !edit.is_import {
             return Err(field.invalid("A pool needs a prefix, and may only grow"));
+        }
+        if shrinks {
+            super::pool_prefixes::require_no_subnet(edit, id, &|cidr| !is_kept(cidr))?;
         }
         if prefixes.iter().any(|it| it.addr().is_ipv4() != prefixes[0].addr().is_ipv4()) {
             return Err(field

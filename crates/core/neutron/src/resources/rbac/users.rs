@@ -60,10 +60,18 @@ fn exclude_new_users<'a>(edit: &mut Edit<'a>, resource: Id) -> &'a dyn Cloud {
 /// The project whose tenant is `guest`, if it uses a resource in the way that `policy` allows.
 fn user(edit: &Edit<'_>, others: &dyn Cloud, guest: TenantId, policy: &Policy) -> Option<String> {
     let at = edit.object_ref(policy.resource);
+    // Neutron has ended the share already. So such a user has let go there, or has its use from an admin.
+    let is_excused = |tenant: &Tenant, id| {
+        let home = directory::tenant_id(tenant.project_of(id));
+        tenant
+            .resource(id)
+            .and_then(Resource::common)
+            .is_some_and(|it| edit.leaves_as_in_neutron(home, it))
+    };
     let among = |tenant: &Tenant, users: Vec<Id>| {
         users
             .into_iter()
-            .find(|&id| !is_in_neutron(edit, tenant, id))
+            .find(|&id| !is_excused(tenant, id))
             .map(|id| tenant.project_of(id).to_owned())
     };
     let ports = |holder: &Tenant, fits: &dyn Fn(&Port) -> bool| {
@@ -115,12 +123,4 @@ fn user(edit: &Edit<'_>, others: &dyn Cloud, guest: TenantId, policy: &Policy) -
         }
         _ => at_home(&parts),
     }
-}
-
-/// Whether this import leaves a resource as Neutron has it. That has ended the share already, so the resource has
-/// let go there, or has its use from an admin.
-fn is_in_neutron(edit: &Edit<'_>, tenant: &Tenant, id: Id) -> bool {
-    edit.is_import
-        && tenant.imported_as(id).is_some()
-        && edit.outdated.iter().all(|it| it != tenant.project_of(id))
 }
