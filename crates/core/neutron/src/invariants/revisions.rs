@@ -103,9 +103,7 @@ fn without_unshown(resource: &Resource) -> Resource {
     match &mut resource {
         Resource::Network(it) => it.uplink = None,
         Resource::Subnet(it) => it.uplink_port = None,
-        Resource::Router(it) => {
-            (it.object.public_address, it.object.awaits_switch_over) = (None, false)
-        }
+        Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => it.object.floating = None,
         Resource::Member(it) => {
             (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None)
