@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`whois` about an address that has been released, while its VM's host has not heard of that."""
+"""`whois` is certain, and leaves out the VM that has an address."""
 
 import time
 
@@ -80,4 +80,25 @@ def virtual():
     return source == public and whois["certain"] and not named, evidence
 
 
-play(evacuated, restarted, virtual)
+def replaced():
+    """The VM behind a virtual IP is replaced. In the control its floating IP is associated only after that."""
+    lab = services.Lab()
+    network = lab.network("red", "172.20.1.0/24", lab.router("red"))
+    reserved = lab.api.create("red", "port", network_id=network.id, fixed_ips=[{"ip_address": "172.20.1.60"}])["id"]
+    pair = {"allowed_address_pairs": [{"ip_address": "172.20.1.60"}]}
+    old = lab.vm("red", network, "h0", name="deleted", **pair)
+    floating = lab.floating("red", None if rig.CONTROL else reserved)
+    lab.delete(old)
+    new = lab.vm("red", network, "h1", name="sender", **pair)
+    if rig.CONTROL:
+        lab.edit("floatingip", floating["id"], port_id=reserved)
+    services.sh("ip addr add 172.20.1.60/32 dev eth0; arping -q -U -c 2 -I eth0 172.20.1.60 || true", new.ns)
+    time.sleep(10)
+    source = services.send(new, count=20, source="172.20.1.60")[1][0]
+    whois = lab.whois(source)
+    named = [it["name"] for it in whois["holders"] if it["device_id"]]
+    evidence = f"the VM `sender` sent from {source}; whois names the VMs {named}; certain: {whois['certain']}"
+    return named != ["sender"], evidence
+
+
+play(evacuated, restarted, virtual, replaced)

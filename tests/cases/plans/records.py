@@ -86,4 +86,21 @@ def early_bill():
     return first[0] + following != sent, f"{evidence}; asked again, the ended hour has {later}"
 
 
-play(rebooted, imported, early_bill)
+def unknown_host():
+    """A host joins while the billing server is cut off from the store. In the control it joins just before."""
+    lab = services.Lab(later=["h1"])
+    if rig.CONTROL:
+        lab.cloud.join("h1")
+        time.sleep(2)
+    lab.cloud.cut("a0", lab.cloud.stores)
+    lab.cloud.environment["MESHGATE_API"] = f"http://{lab.cloud.nodes['a1'].ip}:9696"
+    with lab.only("a1"):
+        if not rig.CONTROL:
+            lab.cloud.join("h1")
+        sent = services.send(lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h1"))[0]
+    usage = lab.usage()
+    billed, warnings = sum(it["outside"]["sent_bytes"] for it in usage["rows"]), usage["gaps"] + usage["silent_hosts"]
+    return billed != sent and not warnings, f"of {sent} bytes that server's bill has {billed}; warnings: {warnings}"
+
+
+play(rebooted, imported, early_bill, unknown_host)

@@ -212,6 +212,7 @@ fn set(
         if open.remove(&json).is_none() {
             let mut begin =
                 db.prepare_cached("INSERT INTO assignments VALUES (?, ?, ?, ?, NULL)")?;
+            coverage::note_change(db, at)?;
             let row = begin.insert((it.prefix.to_string(), &holder, json, at))?;
             db.prepare_cached(
                 "INSERT OR REPLACE INTO eras SELECT ?, number, number FROM era WHERE number > 0",
@@ -226,6 +227,7 @@ fn set(
             "INSERT INTO eras SELECT ?, 0, number FROM era WHERE number > 0 ON CONFLICT DO UPDATE SET last = excluded.last",
         )?
         .execute([row])?;
+        coverage::note_change(db, at)?;
         lingering::begin(db, row, ending)?;
     }
     Ok(())

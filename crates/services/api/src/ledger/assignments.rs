@@ -13,12 +13,17 @@ pub fn passes_gateways(it: &Assignment) -> bool {
     it.private.is_some() || it.ports.is_some() || it.kind == "subnet"
 }
 
-/// The other ports whose assignments name this one or its server: its virtual IPs, and its subports.
+/// The other ports whose assignments name this one or its server: its subports, and its own and their virtual IPs.
 pub fn dependants(tenant: &Tenant, id: Id) -> Vec<Id> {
-    let Some(port) = tenant.get::<Port>(id) else { return Vec::new() };
-    let reserving = |it| tenant.find::<Port>(Key::Address(port.object.network, it)).map(|it| it.0);
-    let subports = tenant.naming::<Trunk>(id).flat_map(|(_, it)| it.subports.iter().copied());
-    port.paired().into_iter().flat_map(reserving).chain(subports).collect()
+    let trunks = tenant.get::<Port>(id).into_iter().flat_map(|_| tenant.naming::<Trunk>(id));
+    let mut all = Vec::from_iter(trunks.flat_map(|(_, it)| it.subports.iter().copied()));
+    for port in Vec::from_iter(all.iter().chain([&id]).filter_map(|&it| tenant.get::<Port>(it))) {
+        for address in port.paired() {
+            let subnets = tenant.naming::<Subnet>(port.object.network);
+            all.extend(subnets.flat_map(|(subnet, _)| tenant.ids(Key::Address(subnet, address))));
+        }
+    }
+    all
 }
 
 /// An unbound port's addresses are also those of each port that may hold them. The store need not know which does.

@@ -6,16 +6,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
 /// `coverage` has the present era's spans, and `covered` the revision at their end. `bridges` are the parts of those
-/// in which the server heard nothing, and the store did not change.
+/// in which the server heard nothing, and the store did not change. `era` has the date of the last change that was logged.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS coverage (since INTEGER PRIMARY KEY, until INTEGER);
     CREATE TABLE IF NOT EXISTS former_coverage (era INTEGER, since INTEGER, until INTEGER);
     CREATE TABLE IF NOT EXISTS bridges (since INTEGER, until INTEGER);
     CREATE TABLE IF NOT EXISTS covered AS SELECT NULL AS revision, NULL AS until;
-    CREATE TABLE IF NOT EXISTS era AS SELECT 0 AS number, max(until) AS latest, NULL AS former_end FROM coverage;
+    CREATE TABLE IF NOT EXISTS era AS SELECT 0 AS number, max(until) AS latest, NULL AS former_end, max(until) AS changed FROM coverage;
     CREATE TEMP VIEW spans AS SELECT * FROM former_coverage UNION ALL SELECT number, since, until FROM coverage, era;";
 
 /// Confirmations that are further apart have a gap between them.
@@ -38,6 +38,12 @@ pub fn interrupt(db: &Connection) -> Result<()> {
 pub fn enter(db: &Connection, now: i64) -> Result<()> {
     let latest: Option<i64> = db.query_row("SELECT latest FROM era", [], |row| row.get(0))?;
     if latest > Some(now) {
+        // If nothing was logged under a later date, the present has lasted since then by either clock.
+        let unchanged =
+            "SELECT max(since, ifnull(changed, since)) FROM coverage, era ORDER BY since DESC";
+        let unchanged = db.query_row(unchanged, [], |row| row.get::<_, i64>(0)).optional()?;
+        let is_current = "SELECT until >= ? FROM covered";
+        let is_current: Option<bool> = db.query_row(is_current, [now], |row| row.get(0))?;
         // The clock may have jumped over these, and what it dated after them have happened in them.
         let mut bridges = db.prepare("SELECT since, until FROM bridges WHERE until > ?")?;
         for bridge in Vec::from_iter(bridges.query_map([now], |row| row.try_into())?) {
@@ -51,9 +57,19 @@ pub fn enter(db: &Connection, now: i64) -> Result<()> {
              DELETE FROM coverage; DELETE FROM bridges;
              UPDATE era SET number = number + 1, former_end = latest;",
         )?;
+        if let Some(since) = unchanged.filter(|&it| it <= now && is_current == Some(true)) {
+            db.execute("INSERT INTO coverage VALUES (?, ?)", [since, now])?;
+            db.execute("UPDATE covered SET until = ?", [now])?;
+        }
         interrupt(db)?;
     }
     db.execute("UPDATE era SET latest = ?", [now])?;
+    Ok(())
+}
+
+/// An assignment has begun or ended `at`.
+pub fn note_change(db: &Connection, at: i64) -> Result<()> {
+    db.prepare_cached("UPDATE era SET changed = ?")?.execute([at])?;
     Ok(())
 }
 

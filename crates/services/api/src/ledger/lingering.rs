@@ -52,11 +52,11 @@ pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
     let open: Vec<(i64, String, i64, u64, Option<i64>)> =
         open.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
     for (row, json, ended, revision, host) in open {
-        let by_host = |it: i64| by_each.get(&HostId(it.cast_unsigned())).copied();
-        let applied = host.and_then(by_host).unwrap_or(view.live_revision());
-        let is_known = applied.0 >= revision
-            || view.cleared_revision().0 >= revision
-                && passes_gateways(&serde_json::from_str(&json)?);
+        let is_carried = passes_gateways(&serde_json::from_str(&json)?);
+        // Any host may send for a virtual IP, a load balancer or a subnet.
+        let host = host.map(|it| HostId(it.cast_unsigned())).or(is_carried.then_some(ANY_HOST));
+        let applied = host.and_then(|it| by_each.get(&it).copied()).unwrap_or(view.live_revision());
+        let is_known = applied.0 >= revision || is_carried && view.cleared_revision().0 >= revision;
         if is_known && now - ended <= USUAL_DELAY_MS {
             db.prepare_cached("DELETE FROM lingering WHERE rowid = ?")?.execute([row])?;
         } else if is_known {

@@ -235,9 +235,11 @@ impl Ledger {
         let heard = BTreeSet::from_iter(readings.iter().map(|it| it.host));
         let idle =
             Vec::from_iter(heard.iter().copied().filter(|&id| has_device(id) == Some(false)));
-        let silences = Vec::from_iter(
-            names.into_iter().map(|(id, name)| (id, (!heard.contains(&id)).then_some(name))),
-        );
+        // A server that is cut off from the store knows neither their names nor their ports.
+        let unknown = view.later_agents().filter(|_| whom == Whom::All);
+        let named = names.into_iter().chain(unknown.map(|id| (id, format!("new agent {}", id.0))));
+        let silences =
+            Vec::from_iter(named.map(|(id, name)| (id, (!heard.contains(&id)).then_some(name))));
         if whom == Whom::All {
             self.engine.metrics.usage_silent_hosts.set((silences.len() - heard.len()) as i64);
         }

@@ -135,6 +135,16 @@ fn a_holder_that_a_wrong_time_of_day_has_dated_makes_no_other_time_certain_of_it
 }
 
 #[test]
+fn a_fast_clock_under_which_nothing_has_changed_leaves_no_gap() {
+    let db = ledger();
+    follow(&db, 0..=20);
+    hold(&db, ("floating_ip", "192.0.2.1/32"), [5, 10]);
+    run(&db, (YEARS..=YEARS + 8).map(|it| (it, it)));
+    run(&db, (30..=50).map(|it| (it, it)));
+    assert_eq!([7, 25, 30].map(|at| ask(&db, at, 2)), [(true, 1), (true, 0), (true, 0)]);
+}
+
+#[test]
 fn a_slow_clock_changes_no_answer_about_the_time_after_an_outage() {
     let db = ledger();
     follow(&db, 0..=5);
