@@ -18,6 +18,8 @@ Such a flow gives way to a late table's until it has had a segment, or it would 
 **What remains, and why.** The gateway that carried the SYN may be dead or have restarted too. A repeat and a first SYN are then the same bytes to every living node, and row 78 demands that the first passes.
 A report that is lost or slower than the store's write has the same effect. Expected to fail: `a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too`.
 
-**The simulator keeps its excuse.** Without it, about 100 of 1,872 seeds still gave a repeated SYN another port. In the four that were read, a gateway's report was missing or later than the term.
+**The simulator keeps its excuse.** Without it, 36 of 600 seeds gave a repeated SYN another port. In those that were read, the gateway had restarted too, or its report came later than the term.
+In one, the guest fell back after its other copy had ended the handshake.
 
-The excuse also covers a host that is behind, and presumes a run to be its port's first (seed 5000011000105 at 36fdad74). It opens TCP under a term that has since ended, and cannot know that.
+**A second failed attempt,** in 2654c6c0, was for the late report. A gateway refused a SYN that it had on record from another public port, and told the host which. That left 25 of those 600 seeds.
+It also lost the connection of a booted guest that sent its last life's SYN again: `a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table`. A lost connection is worse than a half-open one that the guest never completes.

@@ -14,4 +14,8 @@
 
 **Not taken.** A dense bitmap would take 128 KiB for each port with one flow at the table's end.
 
-**Left, and not attempted.** A handover still imports all of one VM's flows in one step, up to 262,144, and a pull reads up to 131,072. Other tenants' packets wait meanwhile. How long was not measured.
+**Left, and not attempted.** A handover still imports all of one VM's flows in one step, and other tenants' packets wait meanwhile. In a debug build on a busy machine that step took 18 ms for 10,000 flows, 0.2 s for 100,000 and 0.55 s for 260,000.
+One pull took 14 ms at most. `a_host_takes_in_a_busy_vms_flows_in_parts` is expected to fail.
+
+Parts alone would not do. Between two of them, the guest's answer on a flow that has yet to come would open it as the guest's own, and so outlive the caller's rule. The port would have to hold its packets until the last.
+And the old host's release, a boot and the removal of earlier visits read all of a VM's flows in one step too.

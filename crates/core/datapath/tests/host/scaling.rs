@@ -188,3 +188,29 @@ fn segments(world: &mut World, [client, neighbour, _]: [ObjectRef; 3]) {
     assert_eq!(measure("a broadcast", || receivers_of(world, client, &frame)), [neighbour]);
     assert_eq!(measure("ARP for nobody", || arp(world, client, "10.0.0.99")), None);
 }
+
+/// Every other tenant's packets wait for that step.
+#[test]
+fn a_host_takes_in_a_busy_vms_flows_in_parts() {
+    let mut world = World::with_table(4 << 20);
+    let vm = world.vm(0, "10.0.0.5");
+    world.vm(2, "10.0.0.6");
+    (0..10_000).for_each(|_| _ = world.connect(vm, "10.0.0.6:80", TCP).unwrap());
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(3_000);
+    world.network = Box::new(|it| (usize::from((it.from, it.to) != (0, 1)), false));
+    world.cloud.runs_on.insert(vm, 1);
+    world.capture.clear();
+    world.send_rarp(vm);
+    let flows = |world: &World| world.hosts[1].host.as_ref().unwrap().flows(vm, 0, world.now).total;
+    let mut most = 0;
+    for chunk in std::mem::take(&mut world.capture).into_iter().filter(|it| it.to == 1) {
+        let before = flows(&world);
+        world.receive(chunk);
+        most = most.max(flows(&world) - before);
+    }
+    assert!(most > 0);
+    meshgate_testkit::expect_failure("a-busy-vms-move-stalls-its-neighbours", || {
+        assert!(most <= 8_192)
+    });
+}
