@@ -133,6 +133,18 @@ fn a_drain_and_a_rolling_restart_lose_no_packet() {
 }
 
 #[test]
+fn a_drain_leaves_a_border_router_with_frrs_defaults_its_ipv6_route_throughout() {
+    let Some(site) = patient_site() else { return };
+    assert!(!site.drain_deletes_ipv6_route());
+    drop(site);
+    let Some(site) = Site::start_with(1_000, "") else { return };
+    let is_deleted = site.drain_deletes_ipv6_route();
+    if site.vtysh("show version").contains("FRRouting 8.4") {
+        meshgate_testkit::expect_failure("frr-loses-ipv6-in-a-drain", || assert!(!is_deleted));
+    }
+}
+
+#[test]
 fn the_border_router_leaves_a_gateway_that_is_frozen_unwatched_or_cut_off() {
     let Some(mut site) = patient_site() else { return };
     let is_announced = |site: &Site| site.vtysh("show bgp ipv4 unicast").contains("203.0.113.10");

@@ -26,6 +26,9 @@ pub const SERVERS: [&str; 2] = ["192.0.2.9", "2001:db8:eeee::9"];
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
+/// As the guide has them.
+pub const ZEBRA_FLAGS: &str = "--v6-rr-semantics";
+
 pub struct Daemon(pub Child);
 
 impl Daemon {
@@ -169,17 +172,25 @@ pub struct Site {
 impl Site {
     /// BFD's packets are `bfd_ms` apart.
     pub fn start(bfd_ms: u32) -> Option<Self> {
+        Self::start_with(bfd_ms, ZEBRA_FLAGS)
+    }
+
+    pub fn start_with(bfd_ms: u32, zebra_flags: &str) -> Option<Self> {
         let cloud = has_programs(&["bird", "vtysh"])
             .then(|| Cloud::start_apart(&["--gateways", "0"]))??;
         let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
         cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
-        let site = Self::around(cloud, bfd_ms, Release::This);
+        let site = Self::around_with(cloud, (bfd_ms, zebra_flags), Release::This);
         site.await_next_hops(&[0, 1, 2]);
         Some(site)
     }
 
     /// For a cloud of that release which has no gateway yet.
     pub fn around(cloud: Cloud, bfd_ms: u32, release: Release) -> Self {
+        Self::around_with(cloud, (bfd_ms, ZEBRA_FLAGS), release)
+    }
+
+    fn around_with(cloud: Cloud, (bfd_ms, zebra_flags): (u32, &str), release: Release) -> Self {
         cloud.fleet.run("ip link add underlay up type bridge; echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet");
         cloud.internet.run(&format!(
             "ip link add lan address 02:00:00:00:00:01 up type bridge
@@ -190,7 +201,7 @@ impl Site {
              ip -n {} link set underlay address 02:00:00:00:00:02",
             SERVERS.join(" "), cloud.fleet.name
         ));
-        let _frr = start_frr(&cloud.internet);
+        let _frr = start_frr(&cloud.internet, zebra_flags);
         let gateways = [0, 1, 2].map(|n| Gateway::start(&cloud, n, bfd_ms, release));
         Self { gateways, _frr, cloud, families: if release == Release::This { 2 } else { 1 } }
     }
@@ -210,6 +221,24 @@ impl Site {
         });
     }
 
+    /// Whether the border's kernel deletes an IPv6 route while the first gateway is drained.
+    pub fn drain_deletes_ipv6_route(&self) -> bool {
+        let (border, log) = (&self.cloud.internet, self.cloud.dir.path().join("routes"));
+        let _monitor = Daemon::start(border, "ip -6 monitor route", &log);
+        let await_mark = |mark: &str| {
+            eventually("the monitor has caught up", || {
+                border.run(&format!("ip route add {mark} dev lo; ip route del {mark} dev lo"));
+                fs::read_to_string(&log).unwrap().contains(mark)
+            })
+        };
+        await_mark("2001:db8:dead::1");
+        self.cloud.operate("drain gateway-0");
+        self.await_next_hops(&[1, 2]);
+        await_mark("2001:db8:dead::2");
+        let routes = fs::read_to_string(&log).unwrap();
+        routes.lines().any(|it| it.starts_with("Deleted 2001:db8:100:"))
+    }
+
     pub fn vtysh(&self, command: &str) -> String {
         self.cloud
             .internet
@@ -222,12 +251,12 @@ impl Site {
     }
 }
 
-fn start_frr(border: &Namespace) -> ([Daemon; 3], TempDir) {
+fn start_frr(border: &Namespace, zebra_flags: &str) -> ([Daemon; 3], TempDir) {
     // FRR's daemons run as a user of their own.
     let folder = tempfile::tempdir().unwrap();
     fs::set_permissions(&folder, Permissions::from_mode(0o777)).unwrap();
     let dir = folder.path().display();
-    let daemons = [("zebra", "--v6-rr-semantics".into()), ("bfdd", format!("--bfdctl {dir}/bfd")), ("bgpd", String::new())].map(|(name, more)| {
+    let daemons = [("zebra", zebra_flags.into()), ("bfdd", format!("--bfdctl {dir}/bfd")), ("bgpd", String::new())].map(|(name, more)| {
         let line = format!("/usr/lib/frr/{name} -f /dev/null -P 0 -i {dir}/{name}.pid -z {dir}/zserv --vty_socket {dir} {more}");
         let daemon = Daemon::start(border, &line, &folder.path().join("log"));
         eventually("FRR has started", || folder.path().join(format!("{name}.vty")).exists());

@@ -243,6 +243,22 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
     }
 }
 
+/// Its waits swing, as on a core that agents share.
+#[test]
+fn an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    note_lags(&mut world, [110; 30]);
+    world.waited = 110 * MS;
+    let works = world.works(&inside);
+    world.waited = Duration::ZERO;
+    let opened = (0..100).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_some());
+    let opened = opened.count();
+    meshgate_testkit::expect_failure("a-surge-breaks-established-connections", || {
+        assert!(works || opened <= 3, "{opened}")
+    });
+}
+
 #[test]
 fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     let (mut world, inside) = two_vms();
