@@ -64,7 +64,6 @@ pub struct LimitUse {
 #[derive(Debug, Default)]
 pub struct Reporter {
     reported_at: Duration,
-    gateways: usize,
     /// Each gateway's last answer, and how many reports have left since.
     answers: BTreeMap<HostId, (Share, u32)>,
 }
@@ -80,7 +79,7 @@ impl Reporter {
         let elapsed = now.checked_sub(self.reported_at).filter(|&it| it >= REPORT_GAP)?;
         let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
         let used_us = micros(shaper.take_used(REPORT_USE)?);
-        (self.reported_at, self.gateways) = (now, gateways);
+        self.reported_at = now;
         self.answers.values_mut().for_each(|it| it.1 += 1);
         self.answers.retain(|_, it| it.1 <= MISSED_REPORTS);
         let (share, misses_a_gateway) = (shaper.share(), self.answers.len() < gateways);
@@ -89,9 +88,7 @@ impl Reporter {
 
     pub fn hear(&mut self, gateway: HostId, share: Share, shaper: &mut Shaper) {
         self.answers.insert(gateway, (share, 0));
-        let (heard, all) =
-            (self.answers.len() as Share, self.gateways.max(self.answers.len()) as Share);
-        shaper.set_share(self.answers.values().map(|it| it.0 / all * heard).min());
+        shaper.set_share(self.answers.values().map(|it| it.0).min());
     }
 }
 
