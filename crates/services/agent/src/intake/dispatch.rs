@@ -303,7 +303,7 @@ impl Scheduler {
     fn serve<R: Role>(&mut self, access: &mut Access<R>) {
         let end = access.tick() + SERVICE_TIME;
         while access.now < end && !self.queue.is_empty() {
-            let last = access.with(|datapath, turn| self.serve_some(datapath, turn));
+            let last = access.with(|datapath, turn| self.serve_some(datapath, turn, end));
             let Some(Queued { context: kept, mut bytes }) = last else { return };
             let began = access.tick();
             kept.as_packet(&mut bytes, |it| it.send_burst(access.outbound()));
@@ -316,11 +316,12 @@ impl Scheduler {
         }
     }
 
-    /// Decides queued packets until something must be sent, and returns the last.
+    /// Decides queued packets until something must be sent or the `end` has come, and returns the last.
     fn serve_some<R: Role>(
         &mut self,
         datapath: &mut Worker<R>,
         mut turn: Turn,
+        end: Duration,
     ) -> Option<Queued<Kept>> {
         let (mut last, mut outputs) = (None, 0);
         for _ in 0..PACKETS_PER_PAUSE {
@@ -336,7 +337,8 @@ impl Scheduler {
                 turn.now = self.drop_overdue(kept.owner, &mut datapath.role, turn);
             }
             let outbound = &datapath.uplink.outbound;
-            if !has_served || outputs > 2 || outbound.burst.is_some() || outbound.is_full() {
+            let must_send = outputs > 2 || outbound.burst.is_some() || outbound.is_full();
+            if !has_served || must_send || turn.now >= end {
                 break;
             }
         }

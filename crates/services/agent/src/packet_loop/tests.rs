@@ -30,6 +30,8 @@ struct Stub {
     device: Device,
     reads: u32,
     received: Vec<u8>,
+    /// How long each packet takes at least.
+    cost: Duration,
     losses: Losses,
     load: Load,
 }
@@ -42,7 +44,7 @@ impl Role for Stub {
     fn on_device_failure(&mut self, _: usize, _: &io::Error, _: Duration) { self.reads += 1 }
     fn failure(&self) -> Option<&'static str> { (self.reads > 3).then_some("it is gone") }
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
-    fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { self.received.extend(&*bytes) }
+    fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { std::thread::sleep(self.cost); self.received.extend(&*bytes) }
     fn is_overdue(&self, arrival: Arrival) -> bool { arrival.waited > MAX_WAIT }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
@@ -108,6 +110,7 @@ fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
             device,
             reads: 0,
             received: Vec::new(),
+            cost: Duration::ZERO,
             losses: Losses::default(),
             load: Load::default(),
         },
@@ -142,4 +145,17 @@ fn a_flooded_ports_overdue_packets_are_dropped_together_and_its_fresh_one_passes
         assert!(role.received.len() < 20 && role.received.ends_with(&[1]));
         assert_eq!(role.losses.overdue + role.received.len() as u64, 10_000);
     });
+}
+
+#[test]
+fn a_costly_verdict_ends_its_turn_at_the_lock() {
+    let (_, _, worker) = start();
+    worker.lock().role.cost = Duration::from_millis(1);
+    let (mut access, mut dispatcher) = (Access::new(&worker, None), Dispatcher::new(1));
+    for _ in 0..100 {
+        dispatcher.take(Packet::new(Origin::Device(0), &mut [0], Duration::MAX), &mut access);
+    }
+    let mut decided = || dispatcher.end_turn(&mut access, |it| it.role.received.len()).1;
+    let before = decided();
+    assert!(before < 100 && decided() <= before + 1);
 }
