@@ -62,7 +62,7 @@ Only the two bold gains stand out of the noise. Eight of the twelve targets are 
 Eight VMs' streams get 37 Gbit/s, which is 0.29 of the kernel's: both then fill 14 of the 16 cores.
 
 `run.py --parts ceilings` gave next to no packets before and after, and so did its hosts at 0.2.0. It floods the socket of emulated VMs, and the agent drops nearly all that it reads as `overdue`.
-That is not mended. A real guest's flood (`far.pps`) gets 224,000 packets a second through.
+That was [mended later](full-cores.md#a-flooded-port-got-nothing). A real guest's flood (`far.pps`) gets 224,000 packets a second through.
 
 ## More workers than cores
 

@@ -6,4 +6,4 @@
 - **Fix:** A report says that its host misses some gateway's answers, and the others then pass it on. The two now send 1,973 and 1,966.
 - **Test:** `hosts_that_reach_different_gateways_share_one_limit`, and the case B5, which failed without the fix.
 - **Cost:** beside a dead gateway, each gateway passes on up to 200 reports a second for each busy limit.
-- **Remains:** B5b, where the gateways do not hear each other either. To each side the other looks dead. Leaving it half of the limit would halve every limit beside one dead gateway.
+- **Remains:** [B5b](B5b-a-split-doubles-a-shared-limit.md), where the gateways do not hear each other either.

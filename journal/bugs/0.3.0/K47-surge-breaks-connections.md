@@ -1,6 +1,23 @@
-# K47, K65. Overload breaks established connections (open)
+# K47, K65. Overload breaks established connections (partly open)
 
 - **Found by** a review of the project's own documents.
-- **Cause,** by reading: a busy agent drops every packet after 100 ms, while the share of new connections that it sheds follows a moving average. So some new ones pass while open ones lose packets.
-- **Fix:** none was tried in this release. [Earlier attempts](../../shedding.md) have figures. The next to try is to shed by the latest wait whenever that is over 100 ms. K65's flood was not looked at.
-- **Test:** none. `benchmarks/few-cores` shows it.
+- **Cause:** a busy agent drops every packet after 100 ms, while the share of new connections that it shed followed a moving average. So some new ones passed while open ones lost packets.
+- **Fix:** while an agent's latest wait is over 100 ms, it refuses 99% of new connections, and so do the hosts of such a gateway.
+- **Test:** `an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one`.
+- **Still open:** that puts the two in the right order, but connections break all the same. The expected failure is `an_open_connection_loses_nothing_to_a_surge_that_refusing_new_ones_does_not_end`.
+
+`benchmarks/few-cores 1 OUT --scale 0.05 --set traffic.connections_per_s=N` ran on `dev` builds, three at a time, on cores that compilers shared. A star marks a run that was invalid for a late generator.
+
+| broken connections | N = 1,500 | 1,100 | 1,100 |
+|---|---|---|---|
+| before | 867\* | 598 | 961\* |
+| by the latest wait: the fix, but also while the average sheds no first try | 932\* | 1,428\* | 407 |
+| open connections may wait for 500 ms | | | 408\* |
+| both, the failed attempt in the commit "let open connections wait for 500 ms in overload" | 698\* | 622 | |
+
+No row differs from the first by more than its runs do from each other, so the fix has shown no gain. With both, `overdue` fell from 62,928 to 20,382, and as many connections broke.
+The longer wait was taken back, since it lets a flooded queue delay each of its packets five times as long. [Earlier attempts](../../shedding.md) did no better.
+The likely cause is that reading and refusing the surge itself fills the core, which no choice among packets that have been read can mend. That was not shown.
+
+**K65,** a flood on the emulated VMs' socket that was all dropped as `overdue`, [had been mended](../../full-cores.md#a-flooded-port-got-nothing) before 0.3.0, and an older page still called it open.
+`run.py --parts ceilings` now passed 17,112 packets a second through a host and 21,308 through a gateway, on a `dev` build and a busy machine. Its test is `a_flooded_ports_overdue_packets_are_dropped_together_and_its_fresh_one_passes`.

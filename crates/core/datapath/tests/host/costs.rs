@@ -114,3 +114,15 @@ fn an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other() {
     assert!(extra <= 2, "{extra}");
     meshgate_testkit::expect_failure("handshake-after-a-pause", || assert_eq!(extra, 0));
 }
+
+/// What that handshake is for. Under the old session, the peer could not tell this packet from a replay.
+#[test]
+fn the_first_packet_after_a_pause_reaches_a_peer_that_has_lost_its_sessions_meanwhile() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.connect(client, "10.0.0.6:80", TCP).unwrap();
+    world.hosts[1].sessions = Default::default();
+    world.restart(1, Disk::Kept);
+    world.wait(5_000);
+    assert!(world.connect(client, "10.0.0.6:80", UDP).is_some());
+}

@@ -243,7 +243,7 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
     }
 }
 
-/// Its waits swing, as on a core that agents share.
+/// One in 100 passes whatever the wait.
 #[test]
 fn an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one() {
     let (mut world, inside) = two_vms();
@@ -254,9 +254,17 @@ fn an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one() {
     world.waited = Duration::ZERO;
     let opened = (0..100).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_some());
     let opened = opened.count();
-    meshgate_testkit::expect_failure("a-surge-breaks-established-connections", || {
-        assert!(works || opened <= 3, "{opened}")
-    });
+    assert!(works || opened <= 3, "{opened}");
+}
+
+#[test]
+fn an_open_connection_loses_nothing_to_a_surge_that_refusing_new_ones_does_not_end() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    note_lags(&mut world, [110; 90]);
+    world.waited = 110 * MS;
+    let works = world.works(&inside);
+    meshgate_testkit::expect_failure("a-surge-breaks-established-connections", || assert!(works));
 }
 
 #[test]
