@@ -80,6 +80,16 @@ impl View {
         self.totals.get(&listener).into_iter().flat_map(|it| it.meters.values().map(|it| it.0))
     }
 
+    /// What a host's `sum` for these listeners has beyond its saved meters. It may have been rolled back to a
+    /// release that names none.
+    pub fn unsaved_of(&self, host: HostId, listeners: &[ObjectRef], sum: Traffic) -> Traffic {
+        let meters =
+            listeners.iter().filter_map(|it| self.totals.get(it)).flat_map(|it| it.meters.values());
+        let own = meters.filter(|it| it.0 == host);
+        let rest = own.fold(Counts::of(sum), |rest, it| rest.with(it.1, u64::saturating_sub));
+        Traffic { active_connections: sum.active_connections, ..rest.traffic() }
+    }
+
     /// The totals of `listeners`, and what must be saved before they are shown. The hosts were asked after the view
     /// `before`. `None` if they must be asked again, because one of those meters may have been counted as ended since.
     pub fn add_up(

@@ -511,6 +511,14 @@ fn a_move_to_a_host_that_has_left_is_called_off_only_if_nobody_hears_the_missing
     }
 }
 
+#[test]
+fn a_move_that_has_happened_is_not_called_off_beside_a_relay_that_nobody_hears() {
+    let mut vm = Vm::moved();
+    leave(&mut vm, "host-1", true);
+    vm.edit(json!({"binding:host_id": "host-0"}));
+    assert!(vm.record().object.prepared.is_some());
+}
+
 /// The relay that it hears has no other server, and so says that nobody hears more.
 #[test]
 fn a_host_that_leaves_for_a_server_which_shares_no_relay_with_this_one_is_not_called_down() {

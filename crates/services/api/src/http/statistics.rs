@@ -71,7 +71,11 @@ async fn survey(
     for (host, answer) in server.links.survey(hosts.into_iter().collect(), &query).await {
         let Some(Answer::Traffic { sum, meters }) = answer else { continue };
         let active = Traffic { active_connections: sum.active_connections, ..Traffic::default() };
-        found.unsaved = found.unsaved.plus(if meters.is_some() { active } else { sum });
+        found.unsaved = found.unsaved.plus(if meters.is_some() {
+            active
+        } else {
+            view.unsaved_of(host, listeners, sum)
+        });
         found.readings.extend(meters.into_iter().flatten().map(|it| (host, it)));
         is_heard = true;
     }

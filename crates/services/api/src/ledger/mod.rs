@@ -236,8 +236,8 @@ impl Ledger {
         let idle =
             Vec::from_iter(heard.iter().copied().filter(|&id| has_device(id) == Some(false)));
         // A server that is cut off from the store knows neither their names nor their ports.
-        let unknown = view.later_agents().filter(|_| whom == Whom::All);
-        let named = names.into_iter().chain(unknown.map(|id| (id, format!("new agent {}", id.0))));
+        let unknown = view.later_hosts().filter(|_| whom == Whom::All);
+        let named = names.into_iter().chain(unknown.map(|id| (id, format!("new host {}", id.0))));
         let silences =
             Vec::from_iter(named.map(|(id, name)| (id, (!heard.contains(&id)).then_some(name))));
         if whom == Whom::All {

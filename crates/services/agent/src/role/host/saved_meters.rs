@@ -63,10 +63,10 @@ impl SavedMeters {
         let Saved { copies, whole, last_stop, read_at } = self.0.get()?;
         let mut ids = BTreeSet::from_iter(meters.iter().map(|it| it.id));
         for copy in copies {
-            // The time of day may have jumped since that stop, so it only tells a ledger that a copy is very old.
+            // The time of day may have jumped since that stop, so it leaves no copy out.
             let before_stop = last_stop.and_then(|it| it.duration_since(copy.made).ok());
             let least = before_stop.unwrap_or_default() + read_at.elapsed();
-            let age = copy.made.elapsed().ok().filter(|&it| it > KEPT).unwrap_or(least);
+            let age = copy.made.elapsed().unwrap_or_default().max(least);
             if least <= idle_s.map_or(KEPT, Duration::from_secs).min(KEPT) {
                 let lost = copy.meters.iter().filter(|it| ids.insert(it.id));
                 meters.extend(

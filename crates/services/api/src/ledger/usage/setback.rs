@@ -32,9 +32,10 @@ pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Resu
         "DELETE FROM jumps WHERE until < ?",
         [Unit::Month.kept_since(time.sure).as_millisecond()],
     )?;
+    db.execute("UPDATE setback SET behind_ms = behind_ms - ?", [at - ran - last])?;
     if at < last {
         begin(db, reading.time_of_day, last, time)?;
-    } else if !end(db, at, last, rises)? && at - ran - last > DRIFT_MS {
+    } else if !end(db, at, rises)? && at - ran - last > DRIFT_MS {
         db.execute("INSERT INTO jumps VALUES (?, ?)", [last, at - ran])?;
     }
     let doubted =
@@ -57,7 +58,7 @@ fn begin(db: &Connection, now: Timestamp, last: i64, time: Time) -> Result<()> {
     let was_fast = is_in_a_jump && !time.has_gone_back;
     let believed = if was_fast { last - jumped } else { last };
     db.execute(
-        "INSERT OR IGNORE INTO setback VALUES (0, ?, ?, ?, ?)",
+        "INSERT OR IGNORE INTO setback VALUES (0, ?1, ?2, ?3, ?4, ?1 - ?2)",
         (last, at, believed, was_fast),
     )?;
     if !was_fast {
@@ -96,15 +97,15 @@ pub fn note(db: &Connection, rises: &[Rise], at: Timestamp) -> Result<()> {
 }
 
 /// Returns whether a slow clock has just been set right.
-fn end(db: &Connection, at: i64, last: i64, rises: &mut Vec<Rise>) -> Result<bool> {
-    let ended =
-        "DELETE FROM setback WHERE believed_ms <= ?1 RETURNING ?2 + from_ms - to_ms <= ?1, to_ms";
+fn end(db: &Connection, at: i64, rises: &mut Vec<Rise>) -> Result<bool> {
+    let ended = "DELETE FROM setback WHERE believed_ms <= ?1 RETURNING behind_ms <= 0, to_ms";
     let Some((was_slow, to)): Option<(bool, i64)> =
-        db.query_row(ended, [at, last], |row| row.try_into()).optional()?
+        db.query_row(ended, [at], |row| row.try_into()).optional()?
     else {
         return Ok(false);
     };
     if was_slow {
+        db.execute("DELETE FROM jumps WHERE since >= ?", [to])?;
         let mut backdated = db.prepare(&format!("SELECT series, {TOTALS}, hour FROM backdated"))?;
         for row in backdated.query_map([], |row| Ok((series_and_totals(row)?, row.get(5)?)))? {
             let (rise, hour) = row?;
