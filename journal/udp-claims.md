@@ -49,6 +49,7 @@ Three picks failed the check of health, which does not know that any frame of a 
 In one history g0 and A have answered this tuple while cut off. In the other they are dead, and the tuple is new. g1 and B have seen the same in both, and B is wrong in the first.
 So while one gateway alone may serve, the datagram must be dropped. The same holds if g0 has lost its notes or A its table. 0.3.0 guessed here, so beside a dead gateway and a dead host without a monitor it opened flows that now wait.
 Claims hold back more than the proof demands: all new flows, and not only those that A could have had. Narrowing that needs every earlier pool in config.
+Letting the hash's own member open a flow unasked was thought through too. The other side of a split would do the same by an older or newer pool, and A's open flows outlive all notes on B's side. So that is not safe either.
 
 **A split under a monitor.** g1 and B hear neither g0 nor A. If those are dead, A's flows must move to B. If they are only cut off, A goes on answering through g0.
 A border router that uses both then gives one flow to two members. The only other choice is no failover without a majority of gateways. When the split ends, the later lease keeps the flow.

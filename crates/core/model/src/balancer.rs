@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 use meshgate_schema::Schema;
 
-use crate::{Floating, Id, Unknown};
+use crate::{Floating, Id, Unknown, Version};
 
 /// A virtual address (VIP), whose connections go to the members of its listeners' pools.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -157,6 +157,9 @@ pub struct Member {
     /// What its host last reported of its monitor. The API shows it, and no packet depends on it.
     #[schema(11)]
     pub is_healthy: Option<bool>,
+    /// The version that last set it up, gave it a port, or bound that from nowhere. Before that, no limit may have counted its connections.
+    #[schema(12)]
+    pub serves_since: Version,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -181,6 +184,7 @@ impl Default for Member {
             monitor_address: None,
             monitor_port: None,
             is_healthy: None,
+            serves_since: Version::ZERO,
             unknown: Unknown::default(),
         }
     }

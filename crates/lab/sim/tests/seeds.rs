@@ -162,6 +162,7 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "balancer: packet delivered",
         "balancer: a pick has a weight",
         "balancer: a pick is healthy",
+        "balancer: a pick for datagrams is healthy",
         "balancer: a VM's datagram keeps its member",
         "balancer: the outside's datagram keeps its member",
         "balancer: a listener is at its limit",

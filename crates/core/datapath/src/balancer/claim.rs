@@ -65,6 +65,8 @@ struct Rival {
 #[derive(Debug, Default)]
 struct Witness {
     is_whole: bool,
+    /// It knew of no earlier claim.
+    is_first: bool,
     /// Whether its monitor has taken a member out.
     is_out: BTreeMap<Id, bool>,
 }
@@ -97,6 +99,8 @@ pub struct Claim {
     suspects: Vec<Id>,
     /// When each other member has last claimed the flow, and by which config.
     named: BTreeMap<Id, (Time, Version)>,
+    /// Those that have claimed it, and have not said since that they lack it.
+    formers: BTreeSet<Id>,
     /// Those that have yet to be ruled out.
     rivals: BTreeMap<Id, Rival>,
     /// The config whose members have all been made rivals.
@@ -107,7 +111,7 @@ pub struct Claim {
 
 impl Claim {
     pub fn new(member: Id, holding: Option<Holding>, now: Time) -> Self {
-        let (witnesses, suspects, named, rivals, asks_all_of, newest) = Default::default();
+        let (witnesses, suspects, named, formers, rivals, asks_all_of, newest) = Default::default();
         let (began, ask_witnesses_at) = (now, now);
         Self {
             member,
@@ -117,6 +121,7 @@ impl Claim {
             ask_witnesses_at,
             suspects,
             named,
+            formers,
             rivals,
             asks_all_of,
             newest,
@@ -130,6 +135,9 @@ impl Claim {
     pub fn hear_notes(&mut self, notes: &[Note], now: Time) {
         for &Note { member, version, age } in notes {
             let at = now.saturating_sub(age);
+            if member != self.member && !self.named.contains_key(&member) {
+                self.formers.insert(member);
+            }
             // A holder's last claim has dealt with the earlier ones.
             if member == self.member || self.holding.is_some_and(|it| at < it.leased_at) {
                 continue;
@@ -152,6 +160,7 @@ impl Claim {
         self.hear_notes(&evidence.notes, now);
         let known = self.witnesses.entry(witness).or_default();
         known.is_whole = evidence.is_whole;
+        known.is_first |= evidence.is_first;
         known.is_out.extend(evidence.are_out.iter().copied());
     }
 
@@ -168,6 +177,7 @@ impl Claim {
             None if has_it => Answer::Insists,
             None if evidence.is_whole => {
                 self.rivals.remove(&member);
+                self.formers.remove(&member);
                 return;
             }
             None => Answer::Unsure,
@@ -268,6 +278,17 @@ impl Claim {
         }
         passed.iter().for_each(|id| _ = self.rivals.remove(id));
         left == 0
+    }
+
+    /// Whether all those witnesses vouch that no member has had the flow.
+    pub fn is_first(&self, witnesses: &[HostId]) -> bool {
+        let is_first = |it: &Witness| it.is_whole && it.is_first;
+        witnesses.iter().all(|id| self.witnesses.get(id).is_some_and(is_first))
+    }
+
+    /// The members that it has not waited for, and that may still have the flow from an earlier claim.
+    pub fn formers(&self) -> impl Iterator<Item = Id> {
+        self.formers.iter().copied()
     }
 
     /// Whether the witnesses may be sending the flow to another member.

@@ -213,6 +213,9 @@ pub struct Evidence {
     /// From a member.
     #[schema(7)]
     pub held: Option<Held>,
+    /// From a witness: it knows of no earlier claim to the flow.
+    #[schema(8)]
+    pub is_first: bool,
 }
 
 impl Evidence {
@@ -278,6 +281,7 @@ mod tests {
             are_out: vec![(member, true); MAX_SUSPECTS],
             gateways: u64::MAX,
             held: Some(Held { stamp: u32::MAX, age }),
+            is_first: true,
         }));
         let connection = Connection { protocol: 255, client: end, service: end };
         let answer = Message::Sought { member, connection, is_here: true, evidence };

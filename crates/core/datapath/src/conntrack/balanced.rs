@@ -18,6 +18,7 @@ const HAS_LEASE: u32 = 1;
 
 /// In a client's flow, in the word that has a member's lease.
 const IS_TAKEN: u32 = 1;
+const IS_CLAIMED: u32 = 2;
 
 /// Why a client's flow of datagrams has its member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +86,7 @@ impl Flow {
         if self.protocol() != protocol::TCP {
             self.proto.awaited = pick as u32;
             if self.peer != member {
-                self.proto.expected = 0;
+                self.proto.expected &= !IS_TAKEN;
             }
         }
         Self { peer: member, ..self }
@@ -93,13 +94,25 @@ impl Flow {
 
     /// Whether the member of a client's flow of datagrams has shown that it has opened that.
     pub fn is_taken(&self) -> bool {
-        self.proto.has_answered(Side::Peer) || self.proto.expected == IS_TAKEN
+        self.proto.has_answered(Side::Peer) || self.proto.expected & IS_TAKEN != 0
     }
 
     /// The same flow, whose member's host has said so.
     #[must_use]
     pub fn taken(mut self) -> Self {
-        self.proto.expected = IS_TAKEN;
+        self.proto.expected |= IS_TAKEN;
+        self
+    }
+
+    /// Whether any member may have opened it.
+    pub fn is_claimed(&self) -> bool {
+        self.is_taken() || self.proto.expected & IS_CLAIMED != 0
+    }
+
+    /// The same flow, which a member has claimed.
+    #[must_use]
+    pub fn claimed(mut self) -> Self {
+        self.proto.expected |= IS_CLAIMED;
         self
     }
 }

@@ -165,6 +165,15 @@ impl LocalPort {
         }
     }
 
+    /// Whether all the flows that it lacks are from its life's first table, which lacked none itself.
+    pub fn has_lost_once(&self) -> bool {
+        self.serving().is_some_and(|it| {
+            self.datagrams(it) >= Coverage::Partial
+                && it.past.follows == Some(Id(0))
+                && !it.past.has_forgotten
+        })
+    }
+
     /// Why a packet through NAT is dropped as unconfirmed, and what to do about it.
     pub fn explain_missing(&self, now: Time, uptime: Time) -> String {
         let Some(table) = self.table() else {

@@ -23,6 +23,9 @@ pub struct Handover {
     /// The time since its [`NatTable::term_since`], if it has a term.
     #[schema(3)]
     pub term_age: Option<Millis>,
+    /// No listener's limit has kept room for the flows of the table that it lacks.
+    #[schema(4)]
+    pub is_uncounted: bool,
 }
 
 /// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest
@@ -51,6 +54,7 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
         forget_datagrams(index, cx);
         cx.host.flows.renew_untranslated(cx.index, cx.host.now);
     }
+    let is_uncounted = cx.has_uncounted_flows();
     let (mut handover, now, uptime) = (Handover::default(), cx.host.now, cx.host.uptime);
     cx.update_table(index, |table| {
         (table.child, table.is_frozen) = (Some(child), true);
@@ -58,7 +62,8 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
         let whole_in = table.whole_at.map(|at| at.since(uptime));
         let has_term = table.past.datagrams >= Coverage::Partial;
         let term_age = has_term.then(|| now.since(table.term_since).min(WHOLE_AFTER));
-        handover = Handover { past: Past { lacks, ..table.past }, whole_in, term_age };
+        handover =
+            Handover { past: Past { lacks, ..table.past }, whole_in, term_age, is_uncounted };
     });
     handover
 }
@@ -113,10 +118,13 @@ pub fn take(
     };
     // A flow that found no room is later than any of an older table, which must not stand in for it.
     let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
+    if parent.is_some_and(|it| it.is_uncounted && it.past.lacks.is_some()) {
+        cx.leave_flows_uncounted();
+    }
     cx.update_table(cx.index, |table| {
         table.past.lacks = None;
         table.is_early |= !table.has_met_guest;
-        let Some(Handover { past, whole_in, term_age }) = parent else { return };
+        let Some(Handover { past, whole_in, term_age, .. }) = parent else { return };
         table.past.inherit(&past);
         table.past.has_forgotten |= refused > Refused::Nothing;
         if own.past.term.is_none() {

@@ -106,7 +106,8 @@ fn without_unshown(resource: &Resource) -> Resource {
         Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => it.object.floating = None,
         Resource::Member(it) => {
-            (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None)
+            (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None);
+            it.object.serves_since = Default::default();
         }
         _ => {}
     }

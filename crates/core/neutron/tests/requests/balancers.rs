@@ -1,5 +1,7 @@
 //! Load balancers.
 
+use meshgate_model::ObjectRef;
+use meshgate_neutron::state::lbaas::Member;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Routed, column, text};
@@ -68,6 +70,38 @@ fn a_member_follows_its_address_from_port_to_port() {
     assert_eq!(marks(&api), [false, true]);
     api.delete(&format!("ports/{second}"));
     assert_eq!(api.records(), 2, "the member loses its port in the same write");
+}
+
+#[test]
+fn a_member_says_when_it_last_came_back() {
+    let mut api = Api::new();
+    let (routed, _, pool) = tree(&mut api, json!([member(3)]));
+    let port = api.port(&routed.network);
+    let id = text(&api.get(&format!("{pool}/members"))["members"][0]["id"]);
+    let [of_member, of_port] = [format!("PUT {pool}/members/{id}"), format!("PUT ports/{port}")];
+    let bind = |host| (&of_port, json!({"port": {"binding:host_id": host}}));
+    let address = |it| (&of_port, json!({"port": {"fixed_ips": [{"ip_address": it}]}}));
+    let set = |fields| (&of_member, json!({"member": fields}));
+    let since = |api: &Api| {
+        let ObjectRef { tenant, id } = ObjectRef::from_uuid(id.parse().unwrap()).unwrap();
+        api.cloud.tenants[&tenant].get::<Member>(id).unwrap().object.serves_since
+    };
+    api.sign_in("admin");
+    for ((line, body), is_back) in [
+        (bind("host-1"), true),
+        (bind("host-2"), false),
+        (set(json!({"weight": 0})), false),
+        (set(json!({"admin_state_up": false})), false),
+        (set(json!({"admin_state_up": true})), true),
+        (bind(""), false),
+        (bind("host-2"), true),
+        (address("10.0.0.9"), false),
+        (address("10.0.0.3"), true),
+    ] {
+        let before = since(&api);
+        api.ok(line, body.clone());
+        assert_eq!(since(&api) > before, is_back, "{body}");
+    }
 }
 
 #[test]

@@ -42,6 +42,11 @@ pub trait Process {
     fn drops(&self, _now: Now) -> BTreeMap<String, u64> {
         BTreeMap::new()
     }
+
+    /// How many connections of a listener its members have.
+    fn connections(&self, _listener: ObjectRef, _now: Now) -> u64 {
+        0
+    }
 }
 
 /// All that a process can touch.

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddrV4, time::Duration};
 
-use meshgate_model::{Id, Member, ObjectRef};
+use meshgate_model::{Id, Member, ObjectRef, TenantId};
 use meshgate_testkit::{Kind, Packet, ethernet_frame};
 use meshgate_wire::{packet::ETHERNET_BYTES, tunnel::Sealed};
 use rand::Rng;
@@ -11,7 +11,7 @@ use super::{World, events::Event};
 use crate::{
     checks::{
         Verdict,
-        balancers::{Choice, config, is_balanced},
+        balancers::{Choice, config, is_balanced, tenant_of},
     },
     scenario::RandomExt,
     workload::{self, ClientAction, Connection, Party, Protocol, Side, Step, balancer},
@@ -84,6 +84,30 @@ impl World {
         self.guests.can_talk(vm) && self.checks.silent_at.get(&vm).is_none_or(has_recovered)
     }
 
+    /// Whether a tenant's listener is at its limit, by its statistics.
+    fn is_full(&self, tenant: TenantId) -> bool {
+        self.history.latest(tenant).and_then(config::limited).is_some_and(|(id, limit)| {
+            self.machines.connections(ObjectRef { tenant, id }, self.io.now) >= limit
+        })
+    }
+
+    /// An audit's call that has not opened is excused only if others have taken all the room.
+    pub(super) fn excuse_refused_calls(&mut self, calls: &mut Vec<usize>) {
+        calls.retain(|&index| {
+            let call = &self.guests.connections[index];
+            if !is_balanced(call) {
+                return true;
+            }
+            let tenant = tenant_of(call);
+            if call.is_established
+                && self.history.latest(tenant).and_then(config::limited).is_some()
+            {
+                self.coverage.count("audit: new connections under a limit");
+            }
+            call.is_established || !self.is_full(tenant)
+        });
+    }
+
     /// Calls each balancer whose members all run and admit anyone, for an audit.
     pub(super) fn call_balancers(&mut self) -> Vec<usize> {
         let mut opened = Vec::new();
@@ -91,7 +115,6 @@ impl World {
             let tenant = balancer::tenant_id(number);
             let state =
                 self.history.latest(tenant).filter(|it| config::allows_anyone(it, Protocol::Tcp));
-            let state = state.filter(|it| config::limit(it, Protocol::Tcp).is_none());
             let members = state.into_iter().flat_map(|it| config::members(it, Protocol::Tcp));
             let must_answer = |it: &Member| {
                 Some(
@@ -102,7 +125,7 @@ impl World {
             let answers = Vec::from_iter(
                 members.filter(|it| it.1.weight > 0).filter_map(|it| must_answer(it.1)),
             );
-            if !answers.is_empty() && !answers.contains(&false) {
+            if !answers.is_empty() && !answers.contains(&false) && !self.is_full(tenant) {
                 for (client, to) in self.calls_to_balancer(number) {
                     let held = self.held_by_vms();
                     opened.extend(self.guests.open(
@@ -126,6 +149,10 @@ impl World {
                 bytes.len() == length && (bytes[0], bytes[9]) == (0x45, it as u8)
             })?;
         let check = Packet::parse([bytes]);
+        let is_answered = self.guests.can_talk(vm) && self.guests.host_of(vm) == Some(agent);
+        if protocol == Protocol::Udp && !is_answered {
+            self.checks.choices.left_unanswered(vm, self.io.now);
+        }
         if !self.guests.can_talk(vm) {
             self.checks.silent_at.insert(vm, self.io.now);
         } else if !matches!(&check.kind, Kind::Tcp(flags, ..) if flags != "S")
@@ -133,7 +160,7 @@ impl World {
                 self.history.port(vm).filter(|_| self.guests.host_of(vm) == Some(agent))
         {
             let fails = self.io.now < self.scenario.storm_ends && self.io.random.random_ratio(1, 8);
-            self.checks.choices.checked((vm, protocol), !fails, self.io.now);
+            self.checks.choices.checked((vm, protocol), agent, !fails, self.io.now);
             let answer = match check.kind {
                 Kind::Tcp(_, sequence, _) => check.reply(Kind::tcp(
                     if fails { "AR" } else { "SA" },

@@ -134,6 +134,13 @@ impl Machines {
         self.machines.get(&node).and_then(drops).unwrap_or_default()
     }
 
+    /// What a listener's statistics would show.
+    pub fn connections(&self, listener: meshgate_model::ObjectRef, now: Now) -> u64 {
+        let of =
+            |it: &Machine| Some(it.process.as_ref()?.connections(listener, it.clock.read(now)));
+        self.machines.values().filter_map(of).sum()
+    }
+
     pub fn set_disk_fault(&mut self, agent: usize, fault: DiskFault, is_on: bool) {
         let faults = &mut self.disks[agent].0.borrow_mut().config.faults;
         faults.retain(|other| *other != fault);

@@ -71,10 +71,11 @@ impl Gateway {
         let &Claiming { member, nonce, version, is_new, ref suspects, .. } =
             seek.claim.as_ref().ok_or(DropReason::Unsupported)?;
         let flow @ (_, tuple) = seek.flow();
+        let is_first = self.datagrams.notes.read(tenant, flow, now).is_empty();
         self.datagrams.notes.add(tenant, flow, Note { member, version, age: Millis::ZERO }, now);
         let notes = self.datagrams.notes.read(tenant, flow, now);
         let gateways = digest_of(self.config.gateways.keys());
-        let mut evidence = Evidence { nonce, notes, gateways, ..Evidence::default() };
+        let mut evidence = Evidence { nonce, notes, gateways, is_first, ..Evidence::default() };
         let balancers = self.config.balancers_mut(tenant);
         evidence.edited = balancers.as_ref().and_then(|it| it.edited_at).unwrap_or(Version::ZERO);
         // It vouches only for a member that its config has, since nothing else would show that one after a restart.

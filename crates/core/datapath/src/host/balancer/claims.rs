@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
 
 use super::Event;
 use crate::{
     DropReason, Sink,
     balancer::{
-        ASK_GAP, Allowance, Claim, Claiming, Evidence, Facts, Holding, LEASE, Notes, Outcome,
+        ASK_GAP, Allowance, Claim, Claiming, Evidence, Facts, Held, Holding, LEASE, Notes, Outcome,
         Searches, Seek,
     },
     conntrack::{Flow, Found},
@@ -21,7 +21,7 @@ use crate::{
         view::HostView,
     },
     migration::Message,
-    pipeline::CtState,
+    pipeline::{CtState, SPARE_BALANCER_PORTS},
     ports::{LocalPort, Phase},
     recovery::digest_of,
     time::{Millis, Time},
@@ -51,7 +51,7 @@ pub(super) struct Attempt {
     nonce: u64,
     /// The lease that it is to replace.
     stamp: Option<u32>,
-    /// A win is kept until a datagram has opened the flow.
+    /// A win is kept for the datagram that opens the flow, and for the answers of former members.
     pub outcome: Option<Outcome>,
     ends_at: Time,
 }
@@ -129,14 +129,27 @@ pub fn check(
     let has_won = |it: &Attempt| {
         it.outcome == Some(Outcome::Won) && it.client == flow.peer && host.uptime() < it.ends_at
     };
-    if matches!(ct_state, CtState::New(_)) && attempt.is_some_and(has_won) {
-        return None;
+    if matches!(ct_state, CtState::New(_))
+        && let Some(won) = attempt.filter(|it| has_won(it))
+    {
+        // A lost flow must not come back from another port.
+        let is_spare = flow.reply.destination != flow.original.source
+            && SPARE_BALANCER_PORTS.contains(&flow.reply.destination_port);
+        let may_be_lost = is_spare && !won.claim.is_first(&host.witnesses_of(flow.peer));
+        return may_be_lost.then(|| DropReason::Unconfirmed.into());
     }
     effects.push(SideEffect::Balancer(claim()));
     Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
 }
 
 impl HostView<'_> {
+    fn witnesses_of(&self, client: Id) -> Vec<HostId> {
+        match client == End::OUTSIDE.port {
+            true => self.config.fleet.gateways.keys().copied().collect(),
+            false => vec![CLIENTS_HOST],
+        }
+    }
+
     /// `None` if it has ended, or is from before the member's last edit or its arrival here.
     fn age_of_lease(&self, local: &LocalPort, member: Id, flow: &Flow) -> Option<Millis> {
         let age = flow.age_of_lease(self.uptime())?;
@@ -277,31 +290,30 @@ impl Executor {
             }
             // Only now: a member that said no before any witness had noted this claim could forget it, and claim unseen.
             it.claim.hear_notes(&self.claims.notes.read(tenant, (it.client, tuple), now), now);
-            heard.push(key);
+            let is_earlier = |held: &Held| now.saturating_sub(held.age) < it.claim.began;
+            let outdated =
+                said.held.filter(is_earlier).filter(|_| it.outcome == Some(Outcome::Won));
+            heard.push((key, outdated));
         }
-        heard.into_iter().for_each(|key| _ = self.advance_claim(key, sink));
+        for (key, outdated) in heard {
+            match outdated {
+                Some(held) => self.ask_rival(key, member, Some(held.stamp), sink),
+                None => self.advance_claim(key, sink),
+            };
+        }
     }
 
-    fn witnesses_of(&self, client: Id) -> Vec<HostId> {
-        match client == End::OUTSIDE.port {
-            true => self.config.fleet.gateways.keys().copied().collect(),
-            false => vec![CLIENTS_HOST],
-        }
-    }
-
-    fn advance_claim(
-        &mut self,
-        key @ (tenant, tuple, member): Key,
-        sink: &mut dyn Sink,
-    ) -> Option<()> {
-        let &Attempt { port, client, nonce, stamp, .. } =
+    fn advance_claim(&mut self, key @ (tenant, _, member): Key, sink: &mut dyn Sink) -> Option<()> {
+        let &Attempt { port, client, .. } =
             self.claims.attempts.get(&key).filter(|it| it.outcome.is_none())?;
-        let (witnesses, now) = (self.witnesses_of(client), self.uptime(self.now));
+        let (witnesses, now) = (self.view().witnesses_of(client), self.uptime(self.now));
         let Claims { attempts, silent, allowance, .. } = &mut self.claims;
         let (config, hosts) = (self.config.tenant(tenant)?, &self.config.hosts);
         let balancers = config.balancers.as_ref()?;
         let pool = balancers.pool(balancers.member(member)?.pool)?;
-        let has_host = &|id| config.ports.get(id).is_none_or(|it| it.binding(hosts).is_some());
+        let is_enrolled = |it: Binding| !self.output.endpoint.keys.is_retired(it.host.id);
+        let has_host =
+            &|id| config.ports.get(id).is_none_or(|it| it.binding(hosts).is_some_and(is_enrolled));
         let claim = &mut attempts.get_mut(&key).filter(|it| now < it.ends_at)?.claim;
         let version = config.version;
         let facts = Facts { pool, has_host, version, witnesses: &witnesses, silent, now };
@@ -312,34 +324,47 @@ impl Executor {
         if let Some(outcome) = steps.outcome {
             return self.end_claim(key, outcome, sink);
         }
-        let port_of = |id| Some(ObjectRef { tenant, id: pool.member(id)?.port? });
-        let rivals =
-            Vec::from_iter(steps.rivals.iter().filter_map(|&it| Some((port_of(it.0)?, it))));
         if let Some(version) = steps.wanted {
             self.output.want(tenant, Wanted::Version(version), self.now, sink);
         }
-        let asker = self.config.fleet.me?;
-        let question = |asked, suspects, evicts| {
-            let claim = Some(Claiming {
-                member,
-                nonce,
-                is_new: stamp.is_none(),
-                suspects,
-                evicts,
-                version,
-            });
-            Message::Seek(Box::new(Seek {
-                claim,
-                ..Seek::datagrams(asker, asked, (client, tuple))
-            }))
-        };
         for witness in steps.witnesses {
-            let question = question(member, steps.suspects.clone(), None);
+            let question = self.question(key, member, steps.suspects.clone(), None)?;
             self.tell_witness(witness, (port, client), question, sink);
         }
-        for (port, (rival, evicts)) in rivals {
-            self.tell_host_of(port, question(rival, Vec::new(), evicts), sink);
+        for (rival, evicts) in steps.rivals {
+            self.ask_rival(key, rival, evicts, sink);
         }
+        Some(())
+    }
+
+    /// For the member `asked`, or for a witness if that is the claimant.
+    fn question(
+        &self,
+        key @ (tenant, tuple, member): Key,
+        asked: Id,
+        suspects: Vec<Id>,
+        evicts: Option<u32>,
+    ) -> Option<Message> {
+        let &Attempt { client, nonce, stamp, outcome, .. } = self.claims.attempts.get(&key)?;
+        let (asker, version) = (self.config.fleet.me?, self.config.tenant(tenant)?.version);
+        let is_new = stamp.is_none() && outcome != Some(Outcome::Won);
+        let claim = Some(Claiming { member, nonce, is_new, suspects, evicts, version });
+        Some(Message::Seek(Box::new(Seek {
+            claim,
+            ..Seek::datagrams(asker, asked, (client, tuple))
+        })))
+    }
+
+    fn ask_rival(
+        &mut self,
+        key @ (tenant, _, member): Key,
+        rival: Id,
+        evicts: Option<u32>,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let id = self.view().pool_of(ObjectRef { tenant, id: member })?.1.member(rival)?.port?;
+        let question = self.question(key, rival, Vec::new(), evicts)?;
+        self.tell_host_of(ObjectRef { tenant, id }, question, sink);
         Some(())
     }
 
@@ -381,9 +406,19 @@ impl Executor {
             }
             held.into_iter().for_each(|it| self.lease(&it, attempt.claim.began));
         }
+        let formers = Vec::from_iter(attempt.claim.formers().filter(|_| outcome == Outcome::Won));
+        // It would otherwise keep the flow from a winner that has lost its table.
+        if outcome != Outcome::Won && attempt.claim.holding.is_some_and(|it| !it.was_up) {
+            let held = self
+                .view()
+                .held_flow(port, key, client)
+                .filter(|it| Some(it.flow.lease_stamp()) == stamp);
+            held.into_iter().for_each(|it| self.flows.give_up(it, self.now));
+        }
         self.claims.attempts.insert(key, Attempt { outcome: Some(outcome), ..attempt });
+        formers.into_iter().for_each(|it| _ = self.ask_rival(key, it, None, sink));
         let hint = Message::Carries { member: holder?, connection: key.1.into(), is_new: true };
-        for witness in self.witnesses_of(client) {
+        for witness in self.view().witnesses_of(client) {
             self.tell_witness(witness, (port, client), hint.clone(), sink);
         }
         Some(())
@@ -410,8 +445,12 @@ impl Executor {
         let (_, member) = host.of_port(host.ports.get(update.port_index)?).ok()?.member_of(flow)?;
         let key = (update.port.tenant, flow.original, member);
         let found = host.held_flow(update.port, key, flow.peer)?;
-        let attempt = self.claims.attempts.remove(&key)?;
-        self.lease(&found, attempt.claim.began);
+        let claim = &self.claims.attempts.get(&key)?.claim;
+        let began = claim.began;
+        if claim.formers().next().is_none() {
+            self.claims.attempts.remove(&key);
+        }
+        self.lease(&found, began);
         Some(())
     }
 }

@@ -227,12 +227,19 @@ impl Executor {
         let Some((id, _)) = self.view().pool_of(claimant) else {
             return Some(Evidence::default());
         };
+        let is_first = own.is_some_and(|it| !it.is_claimed())
+            && self
+                .claims
+                .notes
+                .read(port.tenant, (port.id, tuple), self.uptime(self.now))
+                .is_empty();
         own.iter().for_each(|it| self.note_pick(port, it));
+        own.filter(|it| !it.is_claimed()).and_then(|it| self.set_pick(port, it.claimed()));
         for &suspect in &claim.suspects {
             self.poll_pool(ObjectRef { id, ..port }, &tuple, Some(suspect), sink);
         }
         let are_out = self.view().pool_of(claimant)?.1.verdicts(&claim.suspects, self.now);
-        Some(Evidence { is_whole, are_out, ..Evidence::default() })
+        Some(Evidence { is_whole, is_first, are_out, ..Evidence::default() })
     }
 
     /// Whether the member has the flow, or is to get it.

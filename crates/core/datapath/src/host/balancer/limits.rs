@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{Generation, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
+use meshgate_model::{Generation, HostRef, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
 use super::{Event, bounds::Bounds, left_behind::LeftBehind, saved_bounds::SavedBounds};
 use crate::{
@@ -47,6 +47,8 @@ pub type Holder = (ObjectRef, Id);
 struct Share {
     /// It is valid under this binding of the member's port.
     generation: Generation,
+    /// The version at which it was first used.
+    began: Option<Version>,
     allowed: u32,
     count: Option<Count>,
     /// The last count found no room, so the next has the others give up what they do not use.
@@ -99,8 +101,10 @@ impl Limits {
     pub(super) fn forget(&mut self, listener: ObjectRef) {
         let own = (listener, Id(0))..=(listener, Id(u64::MAX));
         for (_, share) in self.shares.range_mut(own) {
-            let Share { generation, bounds, left_behind, has_counted, .. } = std::mem::take(share);
-            *share = Share { generation, bounds, left_behind, has_counted, ..Share::default() };
+            let Share { generation, began, bounds, left_behind, has_counted, .. } =
+                std::mem::take(share);
+            *share =
+                Share { generation, began, bounds, left_behind, has_counted, ..Share::default() };
         }
     }
 
@@ -119,7 +123,7 @@ impl Limits {
         generation: Generation,
         (service, version): (Service, Version),
     ) {
-        self.share_under(holder, generation);
+        self.share_under(holder, generation).began.get_or_insert(version);
         let series = || self.saved.series(holder, generation, version);
         let bounds = &mut self.shares.entry(holder).or_default().bounds;
         bounds.load(&self.saved, series, service.pool.members_after(Id(0)));
@@ -128,6 +132,14 @@ impl Limits {
     fn remove_share(&mut self, holder: Holder, version: Version) {
         self.shares.remove(&holder);
         self.saved.end_series(holder, version);
+    }
+
+    /// The same, if it is from before that version.
+    fn remove_before(&mut self, holder: Holder, version: Version) {
+        if self.shares.get(&holder).is_some_and(|it| it.began.is_some_and(|it| it < version)) {
+            self.shares.remove(&holder);
+        }
+        self.saved.end_series(holder, Version(version.0.saturating_sub(1)));
     }
 
     pub(super) fn len(&self) -> usize {
@@ -284,8 +296,9 @@ impl Executor {
             for service in services.filter(has_limit) {
                 let holder = (ObjectRef { tenant, id: service.listener_id }, id);
                 // Nobody asks a member that is down, so the others take its share.
-                if service.member(id).is_none() {
-                    limits.remove_share(holder, config.version);
+                match service.member(id) {
+                    Some((member, _)) => limits.remove_before(holder, member.serves_since),
+                    None => limits.remove_share(holder, config.version),
                 }
                 limits.uncounted.insert(holder);
             }
@@ -354,6 +367,12 @@ impl Executor {
             self.ask_last_host(holder, sink);
         }
         self.ask_for_shares(holder, sink);
+    }
+
+    /// One that is retired carries nothing any more.
+    fn host_of(&self, port: ObjectRef) -> Option<HostRef> {
+        let host = self.view().location(port)?.host;
+        (!self.output.endpoint.keys.is_retired(host.id)).then_some(host)
     }
 
     /// A member that has moved asks itself there, for its bounds.
@@ -462,7 +481,7 @@ impl Executor {
                     claim,
                     unknown: unknown.clone(),
                 };
-                let host = port.and_then(|it| self.view().location(it)).map(|it| it.host);
+                let host = port.and_then(|it| self.host_of(it));
                 if let Some((host, port)) = host.filter(|it| it.id != asker.id).zip(port) {
                     let message = Message::AskShare(question.into());
                     self.output.state_message(&self.config, host, port, &message, sink);
@@ -490,7 +509,7 @@ impl Executor {
             let service = config.balancers.as_ref().and_then(|it| it.listener(question.listener));
             let port = service.and_then(|it| it.member(question.to)).map(|it| it.1);
             let is_elsewhere =
-                port.is_some_and(|id| host.location(ObjectRef { tenant, id }).is_some());
+                port.is_some_and(|id| self.host_of(ObjectRef { tenant, id }).is_some());
             self.listeners.limits.remove_share(holder, config.version);
             let has_none = !is_elsewhere && config.version >= version;
             return has_none.then(|| HeldShare { question, open: 0, held: 0, bounds: Vec::new() });

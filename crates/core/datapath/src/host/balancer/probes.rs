@@ -26,7 +26,7 @@ use crate::{
         recovery, sightings,
         view::{Frame, HostView},
     },
-    pipeline::{BALANCER_PORTS, View},
+    pipeline::{BALANCER_PORTS, SPARE_BALANCER_PORTS, View},
     ports::Phase,
     time::Millis,
 };
@@ -188,7 +188,9 @@ impl Executor {
             return false;
         };
         let key = meta.quoted.map_or(meta.key, FlowKey::reversed);
-        if key.destination_port < BALANCER_PORTS.end {
+        let is_spare =
+            key.protocol != protocol::TCP && SPARE_BALANCER_PORTS.contains(&key.destination_port);
+        if key.destination_port < BALANCER_PORTS.end || is_spare {
             return false;
         }
         let mut is_taken = false;

@@ -25,6 +25,9 @@ use crate::{
 /// The ports of the VIP that connections come from. Health checks use those above.
 pub const SOURCE_PORTS: Range<u16> = 1_024..60_000;
 
+/// Those for new flows of datagrams while a lost one may have any of the others. Only checks over TCP use them too.
+pub const SPARE_PORTS: Range<u16> = 61_000..65_535;
+
 /// A new connection tries so many ports, this far apart. Long-lived connections lie side by side.
 const PORT_TRIES: u32 = 128;
 const PORT_STRIDE: u32 = 36_449;
@@ -261,8 +264,12 @@ fn fits(flow: &Flow, transport: Transport) -> bool {
 
 /// Whether the config still allows a flow.
 pub fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    let served @ (service, _) = of_flow(view, flow)?;
-    if !has_right_source(view, service.balancer, flow) {
+    let served @ (service, member) = of_flow(view, flow)?;
+    // The others have not counted it meanwhile, so it comes back only as a cut one does.
+    let was_uncounted = service.listener.connection_limit.is_some()
+        && flow.validated < member.serves_since
+        && !flow.proto.is_cut();
+    if was_uncounted || !has_right_source(view, service.balancer, flow) {
         return Err(DropReason::FlowCut);
     }
     check_new(view, served, flow)
@@ -423,16 +430,17 @@ fn translate(
         };
     }
     // The guest may still be sending to another client at a port whose flow was lost.
-    if key.protocol != protocol::TCP && view.now < view.knows_balanced_from {
-        return Err(DropReason::Unconfirmed);
-    }
+    let range = match key.protocol != protocol::TCP && view.now < view.knows_balanced_from {
+        true if view.has_spare_ports => SPARE_PORTS,
+        true => return Err(DropReason::Unconfirmed),
+        false => SOURCE_PORTS,
+    };
     // Ports are taken in turn, so that each stays unused as long as it can. Each agent starts somewhere else, since
     // the guest remembers the ports that the last one used.
-    let count = SOURCE_PORTS.len() as u32;
+    let count = range.len() as u32;
     let start = view.port_order.random_start();
     let turn = start.wrapping_add(view.flows.balanced_so_far(view.port_index)) % count;
-    let ports =
-        (0..PORT_TRIES).map(|n| SOURCE_PORTS.start + ((turn + n * PORT_STRIDE) % count) as u16);
+    let ports = (0..PORT_TRIES).map(|n| range.start + ((turn + n * PORT_STRIDE) % count) as u16);
     let source = vip_for(balancer, &key)?;
     let mut keys = ports.map(|source_port| FlowKey { source, source_port, ..key });
     keys.find(|key| user(key).is_none()).ok_or(DropReason::NatExhausted)

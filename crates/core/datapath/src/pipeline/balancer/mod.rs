@@ -13,7 +13,7 @@ mod member;
 
 use std::net::IpAddr;
 
-pub use member::SOURCE_PORTS;
+pub use member::{SOURCE_PORTS, SPARE_PORTS};
 use meshgate_model::{Balancer, Id, Mac, Member};
 use meshgate_wire::packet::{Ethernet, PacketMeta, Transport, protocol};
 

@@ -257,16 +257,46 @@ fn a_flow_that_comes_by_both_sides_of_a_split_has_one_member() {
     });
 }
 
-#[test]
-fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams() {
-    let mut site = Site::new(false, 1);
-    site.world.connect(site.client, VIP, UDP).unwrap();
+fn lose_table(site: &mut Site) {
     site.world.restart(0, Disk::Empty);
     site.world.send_rarp(site.members[0].1);
     site.wait(2_000);
-    let flow = site.world.connect(site.client, VIP, UDP);
-    meshgate_testkit::expect_failure("a-member-takes-no-udp-after-a-lost-table", || {
-        assert!(flow.is_some())
+}
+
+#[test]
+fn a_member_whose_host_has_lost_its_flows_takes_new_datagrams_but_translates_no_old_ones_anew() {
+    for restarts_witnesses in [false, true] {
+        let mut site = Site::new(false, 1);
+        let old = site.callers().map(|(from, to)| (from, site.world.packet(from, to, Kind::Udp)));
+        old.iter().for_each(|(from, it)| _ = site.world.send(*from, it).unwrap());
+        lose_table(&mut site);
+        let new = site.callers().map(|(from, to)| site.world.connect(from, to, UDP).unwrap());
+        assert!(
+            new.iter().all(|it| it.response.to.port() > 60_000),
+            "no lost flow has such a port"
+        );
+        if restarts_witnesses {
+            site.world.restart(HOSTS - 1, Disk::Kept);
+            (0..2).for_each(|it| restart_gateway(&mut site, it));
+        }
+        for _ in 0..3 {
+            site.wait(1_000);
+            assert!(old.iter().all(|(from, it)| site.world.send(*from, it).is_none()));
+            assert!(new.iter().all(|it| site.world.works(it)));
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_host_has_lost_its_flows_twice_takes_new_datagrams() {
+    let mut site = Site::new(false, 1);
+    let flows = [(); 3].map(|()| {
+        let flow = site.world.connect(site.client, VIP, UDP);
+        lose_table(&mut site);
+        flow
+    });
+    meshgate_testkit::expect_failure("a-member-takes-no-udp-after-a-second-lost-table", || {
+        assert!(flows[2].is_some())
     });
 }
 
@@ -362,4 +392,26 @@ fn flows_that_a_members_run_without_a_name_has_accepted_follow_it_to_the_next_ho
     site.world.move_to(vm, 2);
     site.wait(100);
     assert!(open.iter().all(|it| site.world.works(it)));
+}
+
+#[test]
+fn a_member_that_has_lost_its_table_gets_its_flow_back_although_an_earlier_one_has_that_too() {
+    for hears_of_it in [true, false] {
+        let mut site = Site::new(true, 1);
+        let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        site.add_member();
+        site.edit_member(0, |it| it.up = false);
+        site.wait(3_000);
+        site.world.network = Box::new(move |it| (usize::from(hears_of_it || it.to != 0), false));
+        let second = Some(site.members[1].1.into());
+        assert_eq!(receiver(&mut site, &flow), second);
+        site.world.network = Box::new(|_| (1, false));
+        site.edit_member(0, |it| it.up = true);
+        site.world.restart(1, Disk::Empty);
+        site.world.send_rarp(site.members[1].1);
+        site.wait(3_000);
+        let got = [(); 3].map(|()| receiver(&mut site, &flow));
+        let first = if hears_of_it { second } else { None };
+        assert_eq!(got, [first, first, second]);
+    }
 }

@@ -154,14 +154,45 @@ fn a_restarted_gateway_picks_again_once_a_lost_flow_has_expired() {
         site.world.wait(2_000);
         (3..6).for_each(|at| site.edit_member(at, |it| it.weight = 0));
         if !is_back {
-            let got = receiver(&mut site, &flow);
-            meshgate_testkit::expect_failure("new-udp-flows-wait-beside-two-failures", || {
-                assert!(got.is_some())
-            });
+            assert_eq!(receiver(&mut site, &flow), None, "those two may still have the flow");
             site.world.gateways[1].is_dead = false;
             site.world.wait(1_000);
         }
         assert_eq!(receiver(&mut site, &flow), Some(site.members[2].1.into()));
+    }
+}
+
+/// Only the second of two members takes new flows. The other's host is dead, and so is a gateway.
+fn beside_two_failures() -> Site {
+    let mut site = Site::new(false, 2);
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    site.world.gateways[1].is_dead = true;
+    site.world.wait(200_000);
+    site
+}
+
+fn opens_a_flow(site: &mut Site) -> bool {
+    let datagram = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+    site.world.arrived.clear();
+    site.world.inject(Party::Outside, &datagram.bytes());
+    site.wait(1_000);
+    site.world.arrival().is_some()
+}
+
+#[test]
+fn a_pool_without_a_monitor_opens_a_flow_beside_a_dead_gateway_and_a_dead_host() {
+    let opens = opens_a_flow(&mut beside_two_failures());
+    meshgate_testkit::expect_failure("new-udp-flows-wait-beside-two-failures", || assert!(opens));
+}
+
+#[test]
+fn retiring_either_a_dead_gateway_or_a_dead_host_lets_new_flows_open() {
+    for (agent, wait) in [(0, 0), (HOSTS + 1, 193_000)] {
+        let mut site = beside_two_failures();
+        site.retire(agent);
+        site.world.wait(wait);
+        assert!(opens_a_flow(&mut site), "{agent}");
     }
 }
 

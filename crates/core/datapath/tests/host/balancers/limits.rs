@@ -1,5 +1,6 @@
 //! A listener's connection limit, and its statistics.
 
+use meshgate_model::Version;
 use meshgate_wire::admin::Traffic;
 use rand::{prelude::*, rngs::StdRng};
 
@@ -30,6 +31,14 @@ impl Site {
 
     fn syns(&mut self, count: usize) -> usize {
         self.admitted(count, Kind::tcp("S", 1, 0))
+    }
+
+    fn open(&mut self, count: usize) -> Vec<Connection> {
+        Vec::from_iter((0..count).map(|_| self.world.connect(self.client, VIP, TCP).unwrap()))
+    }
+
+    fn working(&mut self, all: &[Connection]) -> usize {
+        all.iter().filter(|it| self.world.works(it)).count()
     }
 
     fn traffic(&self, listener: usize) -> Traffic {
@@ -132,6 +141,13 @@ fn a_dead_hosts_member_keeps_its_share_until_it_answers() {
         site.wait(1_000);
         assert_eq!(admitted + site.syns(5), 4);
     }
+}
+
+#[test]
+fn a_retired_hosts_member_keeps_no_share() {
+    let mut site = with_dead_host(2, 20);
+    site.retire(0);
+    assert_eq!(site.syns(15), 20);
 }
 
 #[test]
@@ -240,23 +256,24 @@ fn a_member_keeps_room_for_what_an_earlier_host_than_its_last_has_yet_to_hand_ov
 
 #[test]
 fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
-    let mut site = Site::new(false, 1);
-    site.limit(Some(6));
-    let open = |site: &mut Site, count| {
-        Vec::from_iter((0..count).map(|_| site.world.connect(site.client, VIP, TCP).unwrap()))
-    };
-    let old = open(&mut site, 5);
-    site.world.hosts[0].kill();
-    site.world.move_to(site.members[0].1, 1);
-    site.wait(1_000);
-    assert_eq!(site.syns(1), 0, "they may be about to come");
-    site.wait(3_000);
-    let new = open(&mut site, 4);
-    site.world.restart(0, Disk::Kept);
-    site.wait(3_000);
-    assert_eq!(site.syns(1), 0);
-    let working = [old, new].map(|all| all.iter().filter(|it| site.world.works(it)).count());
-    assert_eq!(working, [2, 4]);
+    for moves_on in [false, true] {
+        let mut site = Site::new(false, 1);
+        site.limit(Some(6));
+        let old = site.open(5);
+        site.world.hosts[0].kill();
+        site.world.move_to(site.members[0].1, 1);
+        site.wait(1_000);
+        assert_eq!(site.syns(1), 0, "they may be about to come");
+        site.wait(3_000);
+        let new = site.open(4);
+        if moves_on {
+            site.world.move_to(site.members[0].1, 2);
+        }
+        site.world.restart(0, Disk::Kept);
+        site.wait(3_000);
+        assert_eq!(site.syns(1), 0);
+        assert_eq!([old, new].map(|all| site.working(&all)), [2, 4]);
+    }
 }
 
 #[test]
@@ -335,6 +352,48 @@ fn connections_that_were_cut_come_back_only_within_the_limit() {
         works
     };
     assert_eq!(all.iter().filter(works).count(), 6);
+}
+
+#[test]
+fn a_member_whose_host_has_missed_its_absence_comes_back_only_within_the_limit() {
+    for is_dead in [false, true] {
+        let mut site = Site::new(false, 1);
+        site.limit(Some(6));
+        let old = site.open(5);
+        site.add_member();
+        site.world.cut(0, true);
+        if is_dead {
+            site.world.hosts[0].kill();
+        }
+        site.edit_member(0, |it| it.up = false);
+        let new = site.open(4);
+        let since = Version(site.world.cloud.tenants[&TenantId(1)].0.0 + 1);
+        site.edit_member(0, |it| (it.up, it.serves_since) = (true, since));
+        site.world.cut(0, false);
+        if is_dead {
+            site.world.restart(0, Disk::Kept);
+        }
+        site.wait(3_000);
+        assert_eq!([old, new].map(|all| site.working(&all)), [2, 4]);
+    }
+}
+
+#[test]
+fn datagrams_that_have_left_a_silent_member_count_only_once() {
+    for (from, to) in Site::new(false, 0).callers() {
+        let mut it = super::monitors::Monitored::with_backup();
+        let datagram = it.site.world.packet(from, to, Kind::Udp);
+        for is_cut_off in [false, true, false] {
+            it.site.world.network =
+                Box::new(move |it| (usize::from(!is_cut_off || it.from != 0 && it.to != 0), false));
+            for _ in 0..50 {
+                it.site.world.inject(from, &datagram.bytes());
+                it.wait(100);
+            }
+        }
+        assert_eq!(it.site.world.arrived.last().unwrap().0, it.site.members[1].1.into());
+        assert_eq!(it.site.traffic(1).active_connections, 1);
+    }
 }
 
 #[test]

@@ -120,6 +120,15 @@ impl Site {
         });
     }
 
+    fn retire(&mut self, agent: usize) {
+        self.world.edit(|cloud| {
+            let (id, fleet) = (host_ref(agent).id, cloud.objects(TenantId::FLEET));
+            fleet.remove(&Id(id.0)).unwrap();
+            let Some(Object::Keyring(keyring)) = fleet.get_mut(&Id::SECRET) else { panic!() };
+            keyring.keys[0].retired.push(id);
+        });
+    }
+
     /// The gateways' timers run too.
     fn wait(&mut self, millis: u64) {
         let world = &mut self.world;
@@ -254,9 +263,10 @@ fn a_member_that_has_lost_its_flows_sends_no_client_anothers_data() {
     assert_eq!(site.world.send(stream.server, &challenge).unwrap().0, site.client.into());
     assert_eq!(site.world.send(stream.server, &old), None);
 
-    assert!(site.world.connect(site.client, VIP, UDP).is_none());
+    let new = site.world.connect(site.client, VIP, UDP).unwrap();
+    assert!(new.response.to.port() > 60_000 && datagrams.response.to.port() < 60_000);
     site.world.wait(194_000);
-    assert!(site.world.connect(site.client, VIP, UDP).is_some());
+    assert!(site.world.connect(site.client, VIP, UDP).unwrap().response.to.port() < 60_000);
 }
 
 #[test]

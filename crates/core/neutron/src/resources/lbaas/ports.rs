@@ -21,7 +21,12 @@ pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()>
             old.object.port.into_iter().for_each(|it| mark(edit, it))
         }
         _ if edit.count(Kind::Balancer) == 0 => {}
-        (_, Some(Resource::Member(_))) => resolve(edit, id),
+        (_, Some(Resource::Member(new))) => {
+            if new.object.up && old.and_then(Member::of).is_some_and(|it| !it.object.up) {
+                note_return(edit, id);
+            }
+            resolve(edit, id);
+        }
         (None, Some(Resource::Balancer(new))) => {
             let port = new.object.port;
             check_vip(edit, port, None)?;
@@ -36,6 +41,10 @@ pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()>
             check_vip(edit, id, old)?;
             copy_floating_ip(edit, id);
             members_near(edit, id, old).into_iter().for_each(|it| resolve(edit, it));
+            let is_bound = |it: &Port| it.object.binding.is_some();
+            if edit.get(id).is_some_and(is_bound) && !old.is_some_and(is_bound) {
+                children(edit, id, Kind::Member).into_iter().for_each(|it| note_return(edit, it));
+            }
         }
         _ => {}
     }
@@ -143,7 +152,18 @@ pub fn resolve(edit: &mut Edit<'_>, id: Id) {
     member.object.is_healthy = member.object.is_healthy.filter(|_| old == port);
     edit.put(id, member);
     if old != port {
+        if port.is_some() {
+            note_return(edit, id);
+        }
         old.into_iter().chain(port).for_each(|port| mark(edit, port));
+    }
+}
+
+/// See [`model::Member::serves_since`].
+fn note_return(edit: &mut Edit<'_>, id: Id) {
+    if let Ok(mut member) = edit.copy::<Member>(id) {
+        member.object.serves_since = edit.version();
+        edit.put(id, member);
     }
 }
 

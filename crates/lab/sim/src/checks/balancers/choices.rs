@@ -38,6 +38,9 @@ pub struct Choice<'a> {
 
 type SocketKey = (Protocol, Party, SocketAddrV4, SocketAddrV4);
 
+/// When a VM last passed a check, and when it has refused one since.
+type Checked = (Now, Option<Now>);
+
 fn key(it: &Connection) -> SocketKey {
     (it.protocol, it.client, it.from, it.to)
 }
@@ -52,6 +55,8 @@ struct Socket {
     /// How many of those were new to it.
     picks: usize,
     holder: Option<Holder>,
+    /// The members that have been that.
+    holders: BTreeSet<Id>,
 }
 
 /// The member at which a socket's datagrams arrive.
@@ -68,8 +73,12 @@ struct Holder {
 #[derive(Default)]
 pub struct Choices {
     sockets: BTreeMap<SocketKey, Socket>,
-    /// For each VM: when it last passed a check, and when it has refused one since.
-    checks: BTreeMap<(ObjectRef, Protocol), (Now, Option<Now>)>,
+    /// For each VM.
+    checks: BTreeMap<(ObjectRef, Protocol), Checked>,
+    /// The same for each agent that has checked it. A stale one goes by its own checks after the guest has left.
+    verdicts: BTreeMap<(ObjectRef, Protocol), BTreeMap<usize, Checked>>,
+    /// For each VM: when it last left a check for datagrams unanswered. Any frame of its guest then passes that.
+    unanswered: BTreeMap<ObjectRef, Now>,
     /// Since when each has passed all checks for datagrams, without a gap.
     well_since: BTreeMap<ObjectRef, Now>,
 }
@@ -116,16 +125,25 @@ fn count_heavy_picks(
     }
 }
 
+fn note_check<K: Ord>(all: &mut BTreeMap<K, Checked>, key: K, has_passed: bool, now: Now) {
+    match all.get_mut(&key) {
+        _ if has_passed => _ = all.insert(key, (now, None)),
+        Some((_, refused_at)) => _ = refused_at.get_or_insert(now),
+        None => {}
+    }
+}
+
 impl Choices {
-    pub fn checked(&mut self, vm: (ObjectRef, Protocol), has_passed: bool, now: Now) {
+    pub fn left_unanswered(&mut self, vm: ObjectRef, now: Now) {
+        self.unanswered.insert(vm, now);
+    }
+
+    pub fn checked(&mut self, vm: (ObjectRef, Protocol), agent: usize, has_passed: bool, now: Now) {
+        note_check(self.verdicts.entry(vm).or_default(), agent, has_passed, now);
         if vm.1 == Protocol::Udp && !self.is_well(vm.0, now) {
             self.well_since.insert(vm.0, now);
         }
-        match self.checks.get_mut(&vm) {
-            _ if has_passed => _ = self.checks.insert(vm, (now, None)),
-            Some((_, refused_at)) => _ = refused_at.get_or_insert(now),
-            None => {}
-        }
+        note_check(&mut self.checks, vm, has_passed, now);
     }
 
     fn is_well(&self, vm: ObjectRef, now: Now) -> bool {
@@ -141,10 +159,16 @@ impl Choices {
     }
 
     fn healthy_until(&self, vm: (ObjectRef, Protocol)) -> Option<Now> {
-        let &(passed_at, refused_at) = self.checks.get(&vm)?;
-        let verdict_at =
-            refused_at.unwrap_or(Now::MAX).clamp(passed_at + CHECK_GAP, passed_at + 2 * CHECK_GAP);
-        Some(verdict_at + HEALTH_SLACK + FLIGHT)
+        let answered = self.verdicts.get(&vm).into_iter().flat_map(BTreeMap::values).map(
+            |&(passed_at, refused_at)| {
+                refused_at
+                    .unwrap_or(Now::MAX)
+                    .clamp(passed_at + CHECK_GAP, passed_at + 2 * CHECK_GAP)
+            },
+        );
+        let unanswered = self.unanswered.get(&vm.0).filter(|_| vm.1 == Protocol::Udp);
+        let unanswered = unanswered.map(|&at| at + 2 * CHECK_GAP);
+        Some(answered.chain(unanswered).max()? + HEALTH_SLACK + FLIGHT)
     }
 
     /// A flow of datagrams outlasts its client's boot. Its host may have picked for one that got no further.
@@ -159,6 +183,7 @@ impl Choices {
                 chosen: BTreeSet::new(),
                 picks: 0,
                 holder: None,
+                holders: BTreeSet::new(),
             }
         })
     }
@@ -212,18 +237,17 @@ impl Choices {
         coverage.count("balancer: a pick has a weight");
 
         let vm = ObjectRef { tenant, id: member.port.unwrap_or_default() };
-        // Any frame of a guest passes a check for datagrams, so only TCP's are known exactly.
-        if is_monitored
-            && protocol == Protocol::Tcp
-            && were_all_heard(scenario, picked_at.saturating_sub(2 * CHECK_GAP)..now)
-        {
+        if is_monitored && were_all_heard(scenario, picked_at.saturating_sub(2 * CHECK_GAP)..now) {
             let until = self.healthy_until((vm, protocol));
             require!(
                 Some(picked_at) <= until,
                 "verdict",
                 "{vm:?} is out since {until:?}, and got {connection:?}"
             );
-            coverage.count("balancer: a pick is healthy");
+            coverage.count(match protocol {
+                Protocol::Udp => "balancer: a pick for datagrams is healthy",
+                _ => "balancer: a pick is healthy",
+            });
         }
         if is_first && !is_leased {
             count_heavy_picks(member, &config::takers(state, protocol), sent.connection, coverage);
@@ -247,8 +271,12 @@ impl Choices {
         // A boot ends every socket. If its host lacks the old one's flow, the next is judged by itself.
         let has_ended = |it: &Holder| {
             now >= it.last_at + LEAST_IDLE
-                || it.booted_at != booted_at && !socket.has_one_table(choice, history)
+                || it.booted_at != booted_at
+                    && !connection
+                        .client
+                        .is_some_and(|vm| has_one_table(vm, socket.since, choice, history))
         };
+        let was_holder = socket.holders.contains(&member);
         let mut next = Holder { member, since: version, last_at: now, booted_at };
         if let Some(holder) = socket.holder.filter(|it| !has_ended(it)) {
             let states = history.since(tenant, holder.since);
@@ -257,12 +285,14 @@ impl Choices {
             let has_stayed = first.is_some_and(|(state, first)| {
                 let vm = ObjectRef { tenant, id: first.port.unwrap_or_default() };
                 states.iter().all(|it| serving(it).is_some_and(|it| it.port == first.port))
-                    && guests.stopped_at(vm) < holder.last_at
+                    && (guests.stopped_at(vm) < holder.last_at
+                        || has_one_table(vm, holder.since, choice, history))
                     && !(config::is_monitored(state, first)
                         && self.may_have_been_out(vm, scenario, holder.last_at..now))
             });
-            // A deletion holds only once the chooser or the member's host has it.
-            let is_deleted = version < holder.since
+            // A deletion ends a flow only once the chooser or the member's host has it.
+            let is_deleted = was_holder
+                && version < holder.since
                 && states
                     .first()
                     .is_some_and(|it| config::serving(it, member, connection).is_none());
@@ -283,7 +313,9 @@ impl Choices {
                 next.since = holder.since;
             }
         }
-        self.socket(choice).holder = Some(next);
+        let socket = self.socket(choice);
+        socket.holder = Some(next);
+        socket.holders.insert(member);
         Ok(())
     }
 }
@@ -307,13 +339,32 @@ impl Socket {
         let ports = states.filter_map(|it| config::serving(it, member, connection)?.port);
         self.chosen.iter().any(|it| ports.clone().any(|port| it.1 == Some(port)))
     }
+}
 
-    /// Whether its client has been on one host ever since, and that host has kept its table.
-    fn has_one_table(&self, &Choice { connection, all, .. }: &Choice, history: &History) -> bool {
-        let place_in =
-            |it: &State| it.port(connection.client?.id).filter(|it| it.prepared.is_none())?.binding;
-        let mut places = history.since(tenant_of(connection), self.since).iter().map(place_in);
-        places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)))
-            && !all.iter().any(|it| it.is_forgotten && key(it) == key(connection))
+/// Whether one end of a socket's flow has been on one host ever since that version, and no table has lost that flow.
+fn has_one_table(
+    vm: ObjectRef,
+    since: Version,
+    &Choice { connection, all, .. }: &Choice,
+    history: &History,
+) -> bool {
+    let place_in = |it: &State| it.port(vm.id).filter(|it| it.prepared.is_none())?.binding;
+    let mut places = history.since(tenant_of(connection), since).iter().map(place_in);
+    places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)))
+        && !all.iter().any(|it| it.is_forgotten && key(it) == key(connection))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_ends_only_the_verdict_of_the_agent_that_gets_it() {
+        for (refused_by, until) in [(0, 1_110), (1, 2_110)] {
+            let (mut choices, vm) = (Choices::default(), (ObjectRef::default(), Protocol::Tcp));
+            choices.checked(vm, 0, true, ms(0));
+            choices.checked(vm, refused_by, false, ms(700));
+            assert_eq!(choices.healthy_until(vm), Some(ms(until)));
+        }
     }
 }

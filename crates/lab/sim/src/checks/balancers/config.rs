@@ -20,6 +20,14 @@ pub fn allows_anyone(state: &State, protocol: Protocol) -> bool {
     listener(state, protocol).is_some_and(|it| it.allowed.is_empty())
 }
 
+/// The listener that has one, and its limit.
+pub fn limited(state: &State) -> Option<(Id, u64)> {
+    state.objects.iter().find_map(|(&id, it)| match &**it {
+        Object::Listener(listener) => Some((id, listener.connection_limit?.into())),
+        _ => None,
+    })
+}
+
 pub fn limit(state: &State, protocol: Protocol) -> Option<usize> {
     Some(listener(state, protocol)?.connection_limit? as usize)
 }
