@@ -151,6 +151,11 @@ impl Balancers {
         self.pools.get_mut(&id)
     }
 
+    /// That of a member or a monitor.
+    pub fn pool_id_of(&self, id: Id) -> Option<Id> {
+        self.pool_ids.get(&id).copied()
+    }
+
     pub fn member(&self, id: Id) -> Option<&Member> {
         self.pool(*self.pool_ids.get(&id)?)?.member(id)
     }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
 
-use super::Event;
+use super::{Event, returns::Returns};
 use crate::{
     DropReason, Sink,
     balancer::{
@@ -67,15 +67,6 @@ impl Attempt {
     }
 }
 
-/// The last write of a member before which it may have been down or out.
-#[derive(Clone, Copy, Debug)]
-struct Written {
-    at: Time,
-    version: Version,
-    /// The port on which it has served ever since.
-    serves: Option<Id>,
-}
-
 /// What a host knows of balanced datagrams, besides their flows. Its times are the machine's, which run through a pause.
 pub struct Claims {
     pub(super) attempts: BTreeMap<Key, Attempt>,
@@ -84,7 +75,7 @@ pub struct Claims {
     pub(super) searches: Searches<(ObjectRef, Flow)>,
     /// Those for this host itself, while it deals with one.
     pub(super) messages: Option<VecDeque<(ObjectRef, Message)>>,
-    written: BTreeMap<ObjectRef, Written>,
+    pub(super) returns: Returns,
     silent: BTreeSet<HostId>,
     allowance: Allowance,
     /// It begins once the packet in hand waits or is stored, since all its answers may come from this host.
@@ -95,9 +86,9 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(seed: u64) -> Self {
-        let (attempts, searches, messages, written, silent, allowance, next) = Default::default();
+        let (attempts, searches, messages, returns, silent, allowance, next) = Default::default();
         let (notes, due) = (Notes::new(seed), Time::NEVER);
-        Self { attempts, notes, searches, messages, written, silent, allowance, next, due }
+        Self { attempts, notes, searches, messages, returns, silent, allowance, next, due }
     }
 }
 
@@ -150,13 +141,13 @@ impl HostView<'_> {
         }
     }
 
-    /// `None` if it has ended, or is from before the member's last edit or its arrival here.
+    /// `None` if it has ended, or is from before the member's last return or its arrival here.
     fn age_of_lease(&self, local: &LocalPort, member: Id, flow: &Flow) -> Option<Millis> {
         let age = flow.age_of_lease(self.uptime())?;
-        let written = self.claims.written.get(&ObjectRef { id: member, ..local.id() });
+        let returned = self.claims.returns.of(ObjectRef { id: member, ..local.id() });
         let is_valid = age < LEASE
             && age <= self.now.since(local.stay_began())
-            && written.is_none_or(|it| age <= self.uptime().since(it.at));
+            && returned.is_none_or(|it| age <= self.uptime().since(it.at));
         is_valid.then_some(age)
     }
 
@@ -180,32 +171,6 @@ impl HostView<'_> {
 }
 
 impl Executor {
-    /// Follows the objects that an update has written or deleted.
-    pub(super) fn note_written(
-        &mut self,
-        tenant: TenantId,
-        written: &[Id],
-        is_one_commit: bool,
-    ) -> Option<()> {
-        let now = self.uptime(self.now);
-        let config = self.config.tenants.get_mut(&tenant)?;
-        let Some(balancers) = config.balancers.as_mut() else {
-            let all = ObjectRef { tenant, id: Id(0) }..=ObjectRef { tenant, id: Id(u64::MAX) };
-            self.claims.written.extract_if(all, |_, _| true).for_each(drop);
-            return None;
-        };
-        balancers.edited_at.get_or_insert(config.version);
-        for &id in written {
-            let last = self.claims.written.remove(&ObjectRef { tenant, id });
-            let Some(member) = balancers.member(id) else { continue };
-            let serves = member.port.filter(|_| member.up && member.is_healthy != Some(false));
-            let kept = last.filter(|it| is_one_commit && serves.is_some() && it.serves == serves);
-            let new = Written { at: now, version: config.version, serves };
-            self.claims.written.insert(ObjectRef { tenant, id }, kept.unwrap_or(new));
-        }
-        Some(())
-    }
-
     /// Call it when a packet has begun to wait for a claim, or has changed its flow.
     #[inline(always)]
     pub fn begin_awaited(&mut self, sink: &mut dyn Sink) {
@@ -229,8 +194,8 @@ impl Executor {
         let flow = host.held_flow(port, key, client).map(|it| it.flow);
         let holding = flow.map(|flow| {
             let leased_at = now.saturating_sub(host.age_of_hold(&flow));
-            let written = self.claims.written.get(&ObjectRef { tenant, id: member });
-            let was_up = written.is_none_or(|it| it.version <= flow.validated);
+            let returned = self.claims.returns.of(ObjectRef { tenant, id: member });
+            let was_up = returned.is_none_or(|it| it.version <= flow.validated);
             let sure_until = match host.age_of_lease(local, member, &flow) {
                 _ if was_up && pool.monitor().is_none() => Time::NEVER,
                 Some(_) => leased_at + LEASE,

@@ -93,6 +93,8 @@ pub struct Limits {
     budgets: BTreeMap<(TenantId, bool), TokenBucket>,
     /// These count before any connection comes, so as to have their bounds when a host falls silent.
     uncounted: BTreeSet<Holder>,
+    /// Their counts are under way, and perhaps no packet waits to drive those.
+    counting: BTreeSet<Holder>,
     saved: SavedBounds,
 }
 
@@ -310,8 +312,15 @@ impl Executor {
     }
 
     /// Goes on with the counts that no connection waits for.
-    pub(super) fn make_first_counts(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
+    pub(super) fn advance_counts(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
         let [first, last] = [0, u64::MAX].map(|it| (ObjectRef { tenant, id: Id(it) }, Id(it)));
+        for holder in
+            Vec::from_iter(self.listeners.limits.counting.extract_if(first..=last, |_| true))
+        {
+            if self.listeners.limits.shares.get(&holder).is_some_and(|it| it.count.is_some()) {
+                self.count(holder, false, sink);
+            }
+        }
         let due = self.listeners.limits.uncounted.range(first..=last).take(FIRST_COUNTS);
         for holder in Vec::from_iter(due.copied()) {
             let share = self.listeners.limits.shares.get(&holder).filter(|it| it.has_counted);
@@ -347,7 +356,7 @@ impl Executor {
             return;
         };
         self.listeners.limits.load_share(holder, generation, (service, config.version));
-        let Limits { shares, budgets, .. } = &mut self.listeners.limits;
+        let Limits { shares, budgets, counting, .. } = &mut self.listeners.limits;
         let share = shares.entry(holder).or_default();
         let (budget, clock) = (
             budgets.entry((listener.tenant, is_awaited)).or_default(),
@@ -363,6 +372,7 @@ impl Executor {
             share.count =
                 Some(Count { skipped, nonce, started: now, claim, is_awaited, ..Count::default() });
         }
+        counting.extend(share.count.is_some().then_some(holder));
         if !share.has_counted || !share.unknown.is_empty() {
             self.ask_last_host(holder, sink);
         }

@@ -7,6 +7,7 @@ mod left_behind;
 mod limits;
 mod monitors;
 mod probes;
+mod returns;
 mod saved_bounds;
 mod trace;
 mod traffic;
@@ -19,7 +20,7 @@ pub use limits::{check as check_limit, check_return};
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
-    stream::{Update, UpdateKind},
+    stream::Update,
     tunnel::Header,
 };
 pub use monitors::Monitors;
@@ -194,19 +195,16 @@ impl Host {
 impl Executor {
     /// Follows the objects that an update has written or deleted.
     pub fn update_balancers(&mut self, update: &Update<'_>) {
-        let (tenant, written) = (update.tenant, update.entries().map(|entry| entry.id));
-        let is_one_commit =
-            matches!(update.kind, UpdateKind::Delta(base) if base.0 + 1 == update.version.0);
-        let Some(balancers) = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref())
-        else {
-            self.note_written(tenant, &[], is_one_commit);
-            return;
-        };
-        let written = Vec::from_iter(written);
+        let (tenant, now) = (update.tenant, self.uptime(self.now));
+        let mut balancers =
+            self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_deref_mut());
+        balancers.iter_mut().for_each(|it| _ = it.edited_at.get_or_insert(update.version));
+        self.claims.returns.follow(update, balancers.as_deref(), now);
+        let Some(balancers) = balancers else { return };
+        let written = Vec::from_iter(update.entries().map(|entry| entry.id));
         for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
             self.update_monitor(ObjectRef { tenant, id });
         }
-        self.note_written(tenant, &written, is_one_commit);
         written.into_iter().for_each(|id| _ = self.update_limits(ObjectRef { tenant, id }));
     }
 

@@ -230,7 +230,7 @@ impl Executor {
         for (tenant, _) in
             Vec::from_iter(self.monitors.retries.extract_if(.., |_, due| *due <= now))
         {
-            self.make_first_counts(tenant, sink);
+            self.advance_counts(tenant, sink);
             self.queues.retry_waiting_for(Wait::Member(tenant));
         }
         while let Some(&(_, member)) = self.monitors.schedule.first().filter(|it| it.0 <= now) {

@@ -415,3 +415,13 @@ fn a_member_that_has_lost_its_table_gets_its_flow_back_although_an_earlier_one_h
         assert_eq!(got, [first, first, second]);
     }
 }
+
+#[test]
+fn a_member_that_a_monitor_had_taken_out_asks_the_others_although_that_is_gone() {
+    let (mut it, datagram) = Monitored::split();
+    it.site.world.network = Box::new(|_| (1, false));
+    it.edit_monitor(|it| it.up = false);
+    (0..2).for_each(|gateway| restart_gateway(&mut it.site, gateway));
+    it.site.world.hosts[1].kill();
+    assert_eq!(it.receivers_by(0, &datagram), []);
+}

@@ -144,6 +144,24 @@ fn a_dead_hosts_member_keeps_its_share_until_it_answers() {
 }
 
 #[test]
+fn a_count_that_no_connection_awaits_ends_although_its_question_is_lost() {
+    let mut site = Site::new(false, 3);
+    site.limit(Some(12));
+    (1..3).for_each(|at| site.edit_member(at, |it| it.weight = 0));
+    site.world.hosts[2].kill();
+    assert_eq!(site.syns(1), 2);
+    site.world.connect(site.client, VIP, TCP);
+    site.wait(2_000);
+    site.world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    site.open(1);
+    site.world.network = Box::new(|_| (1, false));
+    site.world.restart(2, Disk::Kept);
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.wait(1_000);
+    assert_eq!(site.syns(10), 8);
+}
+
+#[test]
 fn a_retired_hosts_member_keeps_no_share() {
     let mut site = with_dead_host(2, 20);
     site.retire(0);

@@ -37,7 +37,7 @@ impl Monitored {
         monitored
     }
 
-    fn edit_monitor(&mut self, edit: impl Fn(&mut Monitor)) {
+    pub fn edit_monitor(&mut self, edit: impl Fn(&mut Monitor)) {
         self.site.world.edit(|cloud| {
             for object in cloud.objects(TenantId(1)).values_mut() {
                 if let Object::Monitor(monitor) = object {
