@@ -13,7 +13,7 @@
 | before | 867\* | 598 | 961\* |
 | by the latest wait: the fix, but also while the average sheds no first try | 932\* | 1,428\* | 407 |
 | open connections may wait for 500 ms | | | 408\* |
-| both, the failed attempt in the commit "let open connections wait for 500 ms in overload" | 698\* | 622 | |
+| both, the failed attempt in ae87a669 | 698\* | 622 | |
 
 No row differs from the first by more than its runs do from each other, so the fix has shown no gain. With both, `overdue` fell from 62,928 to 20,382, and as many connections broke.
 The longer wait was taken back, since it lets a flooded queue delay each of its packets five times as long. [Earlier attempts](../../shedding.md) did no better.

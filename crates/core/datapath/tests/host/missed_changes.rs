@@ -189,3 +189,28 @@ fn a_host_that_has_missed_only_other_ports_changes_delivers_everything() {
     };
     assert_eq!(Site::new(true).after(others, true), Site::new(true).after(|_, _| (), false));
 }
+
+/// Whether a server's answer by source NAT reaches a VM at the address that its port has lost, and that has so many others.
+fn answers_lost_address(others: u8) -> bool {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let open = world.connect(vm, SERVER, UDP).unwrap();
+    world.cut(0, true);
+    world.edit(|cloud| {
+        let old = cloud.port(vm).fixed_ips[0];
+        let new = |n| meshgate_model::FixedIp { address: [10, 0, 0, 50 + n].into(), ..old };
+        cloud.port(vm).fixed_ips = (0..others).map(new).collect();
+    });
+    world.send(Party::Outside, &open.response).is_some()
+}
+
+#[test]
+fn a_host_that_has_missed_a_ports_new_address_delivers_no_answer_to_the_old() {
+    assert!(!answers_lost_address(1));
+}
+
+#[test]
+fn a_host_that_has_missed_a_ports_several_new_addresses_delivers_no_answer_to_the_old() {
+    let is_answered = answers_lost_address(2);
+    meshgate_testkit::expect_failure("answers-to-a-lost-address", || assert!(!is_answered));
+}

@@ -98,7 +98,7 @@ impl Header {
 pub struct Advice {
     /// What it has against it.
     pub objection: Option<Objection>,
-    /// Where a floating IP or a forward leads it. The port is zero unless it is forwarded.
+    /// Where NAT leads it, if the gateway knows that. The port is zero unless it is forwarded.
     pub private: Option<SocketAddrV4>,
 }
 

@@ -68,6 +68,7 @@ impl Config {
             if claim.kind == ClaimKind::Range {
                 // Such rules see the VM's own port, which only its host knows.
                 can_judge = !port.is_stateless;
+                private = owner.only_source().map(|it| SocketAddrV4::new(it, 0));
                 if owner.addresses().all(|it| topology.way_in(claim.router, it) == WayIn::Down) {
                     way = WayIn::Down;
                 }
