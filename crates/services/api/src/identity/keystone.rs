@@ -14,7 +14,7 @@ use reqwest::{Response, StatusCode};
 use serde::Deserialize;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 use super::{
@@ -30,7 +30,7 @@ const MAX_CACHED_TOKENS: usize = 100_000;
 /// Anybody can make up a token, and each costs a call. One address gets this many at a time.
 const CALLS_PER_SOURCE: usize = 32;
 /// So a token whose checks all hang takes no more of those.
-const CALLS_PER_TOKEN: u32 = 2;
+const CALLS_PER_TOKEN: u32 = 3;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// Another's check of a request's token may have met a stuck worker. The request waits for it this many times as
 /// long as Keystone's latest answer took, within these bounds.
@@ -70,6 +70,8 @@ pub struct Keystone {
     calls: Gate<IpAddr>,
     /// How long the latest call took.
     latency: watch::Sender<Duration>,
+    /// When the latest call that has been answered began.
+    answered: watch::Sender<Instant>,
 }
 
 #[derive(Deserialize)]
@@ -146,6 +148,7 @@ impl Keystone {
             tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
             latency: watch::Sender::default(),
+            answered: watch::Sender::new(Instant::now()),
         }
     }
 
@@ -207,6 +210,7 @@ impl Keystone {
             cache.clear();
         }
         cache.insert(key, (verdict.clone(), until));
+        self.answered.send_modify(|latest| *latest = began.max(*latest));
         verdict
     }
 
@@ -216,7 +220,9 @@ impl Keystone {
         for round in (1..=CALLS_PER_TOKEN).take_while(|_| self.cached(key, arrival).is_none()) {
             tokio::select! {
                 turn = self.tokens.enter((key.to_vec(), last_answer, round)) => return turn,
-                () = self.overdue(), if round < CALLS_PER_TOKEN => {}
+                () = self.overdue(), if round == 1 => {}
+                // The last call is kept until Keystone shows that it works.
+                _ = timeout(MAX_TURN_TIME, self.overtaken()), if 1 < round && round < CALLS_PER_TOKEN => {}
             }
         }
         None
@@ -231,6 +237,13 @@ impl Keystone {
                 return;
             }
         }
+    }
+
+    /// Returns once Keystone has answered a later call.
+    async fn overtaken(&self) {
+        let arrival = Instant::now();
+        sleep(MIN_TURN_TIME).await;
+        _ = self.answered.subscribe().wait_for(|&began| began > arrival).await;
     }
 
     fn cached(&self, key: &[u8], arrival: Instant) -> Option<Verdict> {
