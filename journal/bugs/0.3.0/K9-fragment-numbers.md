@@ -10,7 +10,7 @@
 
 **Test.** `the_identification_of_a_datagram_without_a_checksum_rests_although_it_left_whole`.
 
-**Cost.** With 512 numbers, nine such datagrams a second, to all servers together. A tunnel without checksums that fragments is held to that.
+**Cost.** With 512 numbers, nine such datagrams a second to each server, and a tenant 540 a second by one gateway. A tunnel without checksums that fragments is held to that.
 
 **What remains, and why.** With a checksum, the server's kernel drops all but one mix in 65,536. To exclude that one, the same limit would have to hold for NFS, DNS and every VPN in plain use, where nothing is lost. More numbers only move it.
 A gateway also knows only of its own process's datagrams. `no_identification_comes_again_while_a_receiver_may_hold_its_fragments` is expected to fail.

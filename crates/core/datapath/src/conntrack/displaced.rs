@@ -52,10 +52,13 @@ impl Flow {
         self.proto.has(flag::WAS_TRANSLATED) && self.protocol() != protocol::TCP
     }
 
-    /// Whether it is a handshake that a gateway has reported, and that has had no segment since.
+    /// Whether it is a handshake that a gateway has reported, and in which its VM has sent nothing since.
     #[inline]
     pub fn is_recalled(&self) -> bool {
-        self.protocol() == protocol::TCP && self.proto == ProtoState::default()
+        // Anybody can send a SYN, and a refused segment proves nothing either.
+        let bits = self.proto.bits & !(flag::PEER_SYN | flag::CUT);
+        self.protocol() == protocol::TCP
+            && ProtoState { bits, ..self.proto } == ProtoState::default()
     }
 
     /// Whether a gateway has reported it, and a silent one may know of a later flow for its socket. It passes nothing until its

@@ -18,7 +18,7 @@ use crate::{
     time::Time,
 };
 
-/// Beyond this many, further ones are not remembered. A tenant gets no more than it leaves free.
+/// Beyond this many, further ones are not remembered, or are dropped if their VM sends any that cannot be verified. A tenant gets no more than it leaves free.
 const MAX_DATAGRAMS: usize = 65_536;
 
 /// Nor beyond one part in this many of a VM's identifications, or a second of overload would stop its
@@ -42,6 +42,8 @@ struct Sender {
     datagrams: BTreeMap<Datagram, Progress>,
     /// Until then, it counts as sending fragmented UDP without a checksum.
     unchecked_until: Time,
+    /// The same for such UDP that is not IPsec.
+    unverifiable_until: Time,
 }
 
 #[derive(Debug)]
@@ -72,15 +74,24 @@ impl Incomplete {
         if is_unchecked {
             sender.unchecked_until = now + REASSEMBLY_TIME;
         }
+        let tuple = packet.meta().key;
+        let is_unverifiable =
+            is_unchecked && ![tuple.source_port, tuple.destination_port].contains(&IPSEC_PORT);
+        if is_unverifiable {
+            sender.unverifiable_until = sender.unchecked_until;
+        }
         let held = sender.datagrams.get(&key);
         if held.is_some_and(|it| it.own != own || now > it.last_at + LIFETIME) {
             return Err(DropReason::HoldDown);
         }
         let tenant_len = self.len_by_tenant.entry(port.tenant).or_default();
         if held.is_none() {
-            let limit = if now < sender.unchecked_until { count } else { count.div_ceil(PARTS) };
-            if sender.datagrams.len() >= limit || self.len + *tenant_len >= MAX_DATAGRAMS {
-                return Ok(());
+            let has_share =
+                now < sender.unchecked_until || sender.datagrams.len() < count.div_ceil(PARTS);
+            if !has_share || self.len + *tenant_len >= MAX_DATAGRAMS {
+                // A later fragment does not show whether its datagram has a checksum.
+                let must_rest = now < sender.unverifiable_until;
+                return if must_rest { Err(DropReason::HoldDown) } else { Ok(()) };
             }
             (self.len, *tenant_len) = (self.len + 1, *tenant_len + 1);
         }
@@ -89,9 +100,7 @@ impl Incomplete {
             (sender.datagrams.entry(key).or_insert(new), packet.payload().len());
         (progress.last_at, progress.bytes) = (now, progress.bytes + bytes);
         progress.length = progress.length.or((!fragment.more).then_some(fragment.offset + bytes));
-        let tuple = packet.meta().key;
-        let ports = [tuple.source_port, tuple.destination_port];
-        progress.is_unverifiable |= is_unchecked && !ports.contains(&IPSEC_PORT);
+        progress.is_unverifiable |= is_unverifiable;
         if progress.length == Some(progress.bytes) && !progress.is_unverifiable {
             sender.datagrams.remove(&key);
             (self.len, *tenant_len) = (self.len - 1, *tenant_len - 1);
@@ -122,9 +131,19 @@ mod tests {
 
     use super::*;
 
+    fn offer(table: &mut Incomplete, sender: (u64, u64), own: u16, number: u16) -> bool {
+        offer_to(table, sender, IPSEC_PORT, (own, number))
+    }
+
     /// Offers the first fragment of a datagram without a checksum.
-    fn offer(table: &mut Incomplete, (tenant, vm): (u64, u64), own: u16, number: u16) -> bool {
+    fn offer_to(
+        table: &mut Incomplete,
+        (tenant, vm): (u64, u64),
+        to: u16,
+        (own, number): (u16, u16),
+    ) -> bool {
         let mut bytes = [0; 28];
+        bytes[22..24].copy_from_slice(&to.to_be_bytes());
         bytes[..10].copy_from_slice(&[0x45, 0, 0, 28, 0, 0, 0x20, 0, 64, 17]);
         bytes[4..6].copy_from_slice(&number.to_be_bytes());
         bytes[25] = 16;
@@ -132,6 +151,15 @@ mod tests {
         bytes[10..12].copy_from_slice(&(!(sum as u16)).to_be_bytes());
         let port = ObjectRef { tenant: TenantId(tenant), id: Id(vm) };
         table.admit((port, 4_096), (own, Ipv4::parse(&bytes[..]).unwrap()), Time::ZERO).is_ok()
+    }
+
+    #[test]
+    fn what_cannot_be_verified_passes_only_if_it_is_remembered() {
+        let mut table = Incomplete::default();
+        let offers = (0..20).flat_map(|vm| (0..4_096).map(move |number| (vm, number)));
+        let passed = offers.filter(|&(vm, number)| offer_to(&mut table, (1, vm), 80, (0, number)));
+        assert_eq!(passed.count(), MAX_DATAGRAMS / 2);
+        assert!(offer_to(&mut table, (2, 0), 80, (0, 7)));
     }
 
     #[test]

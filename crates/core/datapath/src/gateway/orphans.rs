@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddrV4},
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
 };
 
 use meshgate_model::ObjectRef;
@@ -137,7 +137,11 @@ impl Gateway {
 
     /// Those that this gateway has on record. One that another port has taken over names that.
     pub(super) fn orphans_of(&mut self, Loss { address, port }: Loss, now: Time) -> Vec<Orphan> {
-        let calls = self.record.calls(port, now).filter_map(|(key, lasts)| {
+        let IpAddr::V4(public) = address else { return Vec::new() };
+        let next = self.config.claims.floating_on(address).next().filter(|&it| it != port);
+        let next = next.map(|it| self.config.receiver_for(it, address));
+        let callers = self.record.users_of(public).filter(|&it| Some(it) != next);
+        let calls = callers.flat_map(|it| self.record.calls(it, now)).filter_map(|(key, lasts)| {
             let call = Call { public: key.public, remote: key.remote, protocol: key.protocol };
             let port = self.orphans.get(call, now).map_or(port, |it| it.port);
             (address == *key.public.ip() && call.has_caller()).then_some(Orphan {

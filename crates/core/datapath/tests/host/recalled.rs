@@ -117,6 +117,10 @@ fn a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too() {
 
 #[test]
 fn a_late_table_brings_a_connection_of_which_a_gateway_has_seen_only_the_syn() {
+    [false, true].into_iter().for_each(wait_for_a_late_table);
+}
+
+fn wait_for_a_late_table(has_forged_syn: bool) {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
@@ -125,6 +129,9 @@ fn a_late_table_brings_a_connection_of_which_a_gateway_has_seen_only_the_syn() {
     world.hosts[0].kill();
     world.move_to(vm, 1);
     world.wait(2_000);
+    if has_forged_syn {
+        world.send(Party::Outside, &seen.reply(Kind::tcp("S", 1 << 20, 0)));
+    }
     world.restart(0, Disk::Kept);
     world.wait(2_000);
     let ack = Packet { kind: Kind::tcp("A", 100, 500), ..syn };

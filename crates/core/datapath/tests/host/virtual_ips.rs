@@ -624,3 +624,23 @@ fn one_witness_that_hears_the_holder_outweighs_those_that_do_not() {
         assert_eq!(it.world.count("addresses_claimed"), 2, "{has_gateways}");
     }
 }
+
+#[test]
+fn the_next_vm_of_a_virtual_ips_floating_ip_gets_no_answer_to_the_holder() {
+    let mut world = World::new();
+    let (holder, next) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.allow_pair(holder, "10.0.0.100/32"));
+    let (owner, mac) = (reserve(&mut world, VIP, PUBLIC), world.mac(holder));
+    announce(&mut world, holder, VIP, mac);
+    world.arrived.clear();
+    let mut call = world.packet(holder, SERVER, Kind::Udp);
+    call.from.set_ip(ip(VIP));
+    let answer = world.send(holder, &call).unwrap().1.reply(Kind::Udp);
+    assert_eq!(*answer.to.ip(), ip(PUBLIC));
+    world.edit(|cloud| {
+        cloud.detail(owner).floating.clear();
+        cloud.float(next, PUBLIC);
+    });
+    assert_eq!(world.send(Party::Outside, &answer), None);
+    assert!(world.connect(next, SERVER, UDP).is_some_and(|it| world.works(&it)));
+}
