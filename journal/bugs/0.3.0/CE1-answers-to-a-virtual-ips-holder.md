@@ -6,6 +6,8 @@
 
 **Cause.** Gateways looked for the flows of the port that had lost the address. They were on record under the holder's.
 
-**Fix.** The record knows which ports have used each floating IP. The flows of all but its present receiver are orphans.
+**Fix.** The record knows which ports have used each floating IP. The flows of all but its present receiver are orphans, each in its caller's name.
+
+**A first try** gave them all the name of the port that had lost the address. A gateway that met an old move in its config log then took the present VM's flows for that port's, and 10 of the simulator's fixed seeds lost a connection.
 
 **Tests.** `the_next_vm_of_a_virtual_ips_floating_ip_gets_no_answer_to_the_holder`, and the case CE1.

@@ -128,8 +128,8 @@ impl Gateway {
         }
         let Some(back) = Call::of(packet) else { return Ok(()) };
         let call = Call { public: back.remote, remote: back.public, ..back };
-        let is_refused = match self.orphans.get(call, now) {
-            Some(entry) => entry.port != to,
+        let is_refused = match self.orphans.get(call, now).map(|it| it.port) {
+            Some(port) => port != to && port != self.config.receiver_for(to, packet.destination()),
             None => self.inquiries.holds(packet.destination(), now),
         };
         if is_refused { Err(DropReason::HoldDown) } else { Ok(()) }
@@ -141,7 +141,8 @@ impl Gateway {
         let next = self.config.claims.floating_on(address).next().filter(|&it| it != port);
         let next = next.map(|it| self.config.receiver_for(it, address));
         let callers = self.record.users_of(public).filter(|&it| Some(it) != next);
-        let calls = callers.flat_map(|it| self.record.calls(it, now)).filter_map(|(key, lasts)| {
+        let calls = callers.flat_map(|port| self.record.calls(port, now).map(move |it| (port, it)));
+        let calls = calls.filter_map(|(port, (key, lasts))| {
             let call = Call { public: key.public, remote: key.remote, protocol: key.protocol };
             let port = self.orphans.get(call, now).map_or(port, |it| it.port);
             (address == *key.public.ip() && call.has_caller()).then_some(Orphan {
