@@ -4,7 +4,7 @@
 - **Seen:** at a host that heard no relay, the outside still reached a VM whose network or interface was down (BC1), or by a forward or a floating IP that led elsewhere since (BC5).
   A member read one more window after its rule had gone (BC2). A port that had become isolated got broadcasts (BC6).
 - **Cause:** [J3's fix](J3-cut-off-host-refuses-too-much.md) replaced a blanket hold by the sender's objections, which knew only the firewall. So every other kind of change passed by default.
-- **Fix:** the default is a hold again. `revocation::Unjudged` takes every entry of an update for a change that the sender cannot judge, but for rules, address groups, members and other VMs' ports. A receiver that lacks one opens no flow.
+- **Fix:** the default is a hold again. `revocation::Unjudged` takes every entry of an update for a change that the sender cannot judge, but for rules, address groups, other VMs' ports and what `Effect` knows to take nothing away. A receiver that lacks one opens no flow.
   Open flows are not held by default, since any new route would then end all of a cut-off host's connections. For those a gateway objects to a way that is down, and names the private end that it expects, in the MACs.
   TCP's data that is wholly refused gets a trailer. A sender makes no copy for a port that is isolated from it, or that takes only IP.
 - **Test:** `missed_changes.rs` makes 15 kinds of change, and compares what a cut-off host delivers with what a current one does. It showed more than the reports had: open flows, a router that is down, and frames that are not IP. Also the cases BC1, BC2, BC5 and BC6.

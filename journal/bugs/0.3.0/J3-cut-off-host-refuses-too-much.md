@@ -16,4 +16,4 @@ A trial assertion that no receiver of the sender's version passes what that obje
 | The receiver asks the sender when a permission last went | It mends J5 alone, and an older sender's silence looks like a lost answer. |
 | Always two bytes after the packet | A sender without flows objects to each answer "as a call", so the underlay would fragment full-size answers. |
 
-**Remains:** a gateway has no flows, so costly rules would be searched for each packet. Beyond 16 address groups, and for a VM behind a middlebox, it falls back on the first fix's rule for new flows.
+**Later:** [other kinds of change passed](BC1-a-host-without-relays-admits-too-much.md), and so did [open flows that a gateway did not judge](CE4-open-flows-that-no-gateway-judged.md).

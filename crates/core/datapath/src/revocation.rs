@@ -27,38 +27,71 @@ const MAX_CHANGED_PORTS: usize = 256;
 pub struct Unjudged {
     /// The last that may concern any port.
     all: Version,
+    /// The last that has removed or edited a rule or an address group, for a sender that cannot apply a port's.
+    rules: Version,
     /// The last of each VM's port, if that is later.
     ports: BTreeMap<Id, Version>,
+}
+
+/// What the tables have under an entry's id.
+pub enum Held {
+    /// Or an address group.
+    Rule,
+    VmPort,
+    Other,
+}
+
+impl Held {
+    pub fn of(is_vm_port: bool, is_rule: bool) -> Self {
+        match (is_vm_port, is_rule) {
+            (true, _) => Self::VmPort,
+            (_, true) => Self::Rule,
+            _ => Self::Other,
+        }
+    }
 }
 
 impl Unjudged {
     /// A snapshot does not say what has changed.
     pub fn since(version: Version) -> Self {
-        Self { all: version, ports: BTreeMap::new() }
+        Self { all: version, rules: version, ports: BTreeMap::new() }
     }
 
-    /// Takes an entry of a delta, before the tables do. `is_held` says whether they have it as a rule or as a VM's port.
+    /// Takes an entry of a delta, before the tables do.
     pub fn note(
         &mut self,
         (id, object): (Id, Option<&Object>),
         version: Version,
-        is_held: impl FnOnce() -> bool,
+        held: impl FnOnce() -> Held,
     ) {
         match object {
-            // A sender applies the receiver's rules, and it alone chooses a member.
-            Some(Object::Rule(_) | Object::AddressGroup(_) | Object::Member(_)) => {}
             Some(Object::Port(port)) if port.router.is_none() => {
                 self.ports.insert(id, version);
             }
-            // Nor does it send anything to a port that is gone.
-            None if is_held() => drop(self.ports.remove(&id)),
-            _ => *self = Self::since(version),
+            Some(Object::Rule(_) | Object::AddressGroup(_)) => {
+                if let Held::Rule = held() {
+                    self.rules = version;
+                }
+            }
+            Some(it) if !it.may_have_taken_away() => {}
+            None => match held() {
+                Held::Rule => self.rules = version,
+                // Nothing is sent to a port that is gone.
+                Held::VmPort => drop(self.ports.remove(&id)),
+                Held::Other => *self = Self { rules: self.rules, ..Self::since(version) },
+            },
+            Some(_) => *self = Self { rules: self.rules, ..Self::since(version) },
         }
         if self.ports.len() > MAX_CHANGED_PORTS {
             let mut versions = Vec::from_iter(self.ports.values().copied());
             self.all = *versions.select_nth_unstable(MAX_CHANGED_PORTS / 2).1;
             self.ports.retain(|_, it| *it > self.all);
         }
+    }
+
+    /// The version that a host needs for the packets whose rules their sender cannot apply.
+    pub fn last_of_rules(&self, revoked: Version) -> Version {
+        self.rules.min(revoked)
     }
 
     /// The version that the host of `port` needs for a new flow. No permission has gone after `revoked`.
@@ -125,10 +158,13 @@ pub fn must_wait(
     match objection {
         Objection::Wholly => true,
         Objection::AsCall => ct_state.flow().map_or(opens, |it| it.opener == Side::Peer),
-        Objection::Unsure(distance) => {
-            opens && header.version.0.saturating_sub(distance.into()) > view.tenant.version.0
-        }
+        Objection::Unsure(distance) => opens && lacks(view, header, distance),
     }
+}
+
+/// Whether this host lacks the version that is so far before the header's.
+pub fn lacks(view: &View, header: &Header, distance: u16) -> bool {
+    header.version.0.saturating_sub(distance.into()) > view.tenant.version.0
 }
 
 /// Whether this host would give a packet from the outside to another address or port than its gateway's config names.

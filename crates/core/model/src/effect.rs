@@ -63,6 +63,20 @@ impl Object {
         }
     }
 
+    /// Whether the write that has made it so may have taken a permission away, whatever it was before.
+    pub fn may_have_taken_away(&self) -> bool {
+        match self {
+            Self::Port(_) | Self::Router(_) | Self::AddressGroup(_) | Self::Unknown(_) => true,
+            Self::Network(it) => !it.up || it.is_withheld,
+            Self::Rule(_) => true,
+            Self::Subnet(_) => false,
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
+            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::FloatingQos(_) => false,
+            Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
+        }
+    }
+
     fn creation_takes_away(&self) -> bool {
         match self {
             // An interface is a new route. What a VM's port takes from a pair, that pair's own host sees to.

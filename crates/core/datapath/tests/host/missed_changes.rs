@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Floating, Forward, Id, Mac, Object, ObjectRef, Port, TenantId};
+use meshgate_model::{Floating, Forward, Id, Mac, Object, ObjectRef, Port, Remote, Rule, TenantId};
 
 use crate::{balancers::add_balancer, world::*};
 
@@ -213,4 +213,61 @@ fn a_host_that_has_missed_a_ports_new_address_delivers_no_answer_to_the_old() {
 fn a_host_that_has_missed_a_ports_several_new_addresses_delivers_no_answer_to_the_old() {
     let is_answered = answers_lost_address(2);
     meshgate_testkit::expect_failure("answers-to-a-lost-address", || assert!(!is_answered));
+}
+
+/// Whether each of a VM's open flows with the outside gets its packet after a change that its host misses: one that
+/// the VM has opened by source NAT, and one at another VM's floating IP.
+fn outlasts(protocol: Protocol, set_up: Change, change: Change) -> [bool; 2] {
+    let mut world = World::new();
+    let vms = ["10.0.0.5", "10.0.0.6"].map(|it| world.vm(0, it));
+    let other = world.vm(1, "10.0.0.200");
+    world.edit(|cloud| {
+        cloud.float(vms[1], "198.19.0.1");
+        cloud.port(other).port_security = false;
+        vms.into_iter().for_each(|it| set_up(cloud, it));
+    });
+    let own = world.connect(vms[0], SERVER, protocol).unwrap();
+    let call = world.connect(Party::Outside, "198.19.0.1:7", protocol).unwrap();
+    world.cut(0, true);
+    world.edit(|cloud| change(cloud, other));
+    [world.server_speaks(&own), world.client_speaks(&call)]
+}
+
+#[test]
+fn a_deleted_rule_ends_the_open_flows_of_a_stateless_port_or_of_one_with_many_address_groups() {
+    let stateless: Change = |cloud, vm| cloud.port(vm).is_stateless = true;
+    let costly: Change = |cloud, _| {
+        for _ in 0..17 {
+            let remote = Remote::Addresses(cloud.add(0, Object::AddressGroup(<_>::default())));
+            cloud.add(0, Object::Rule(Rule { group: GROUP, remote, ..Rule::default() }));
+        }
+    };
+    let delete: Change = |cloud, _| cloud.delete(Cloud::INGRESS);
+    let harmless: Change = |cloud, other| {
+        cloud.port(other).binding = None;
+        cloud.add_network(0, 9, 1_400);
+    };
+    for protocol in [TCP, UDP] {
+        assert_eq!(outlasts(protocol, stateless, delete), [false; 2]);
+        assert_eq!(outlasts(protocol, costly, delete), [true, false]);
+        assert_eq!(outlasts(protocol, stateless, harmless), [true; 2]);
+    }
+}
+
+#[test]
+fn the_outsides_datagrams_do_not_go_round_a_new_middlebox() {
+    let divert: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+    assert_eq!(outlasts(UDP, |_, _| (), divert), [false; 2]);
+    assert_eq!(outlasts(TCP, |_, _| (), divert), [true; 2]);
+}
+
+#[test]
+fn a_new_network_stops_nothing_at_a_host_that_has_missed_another_ports_change() {
+    let harmless: Change = |cloud, _| {
+        let other = cloud.boot(0, 1, "10.0.1.9");
+        cloud.commit();
+        cloud.port(other).binding = None;
+        cloud.add_network(0, 9, 1_400);
+    };
+    assert_eq!(Site::new(false).after(harmless, true), Site::new(false).after(|_, _| (), false));
 }

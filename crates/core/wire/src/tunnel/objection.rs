@@ -29,9 +29,14 @@ impl Objection {
     /// The length of a trailer.
     pub const TRAILER_BYTES: usize = 2;
 
+    /// Of a change in version `since`.
+    pub fn unsure(version: Version, since: Version) -> Self {
+        Self::Unsure(Self::distance(version, since))
+    }
+
     /// A distance that is too long makes the change look later, which is safe.
-    pub fn unsure(version: Version, revoked: Version) -> Self {
-        Self::Unsure(version.0.saturating_sub(revoked.0).min((WHOLLY - 1).into()) as u16)
+    pub fn distance(version: Version, since: Version) -> u16 {
+        version.0.saturating_sub(since.0).min((WHOLLY - 1).into()) as u16
     }
 
     /// Reads a trailer.
@@ -100,6 +105,8 @@ pub struct Advice {
     pub objection: Option<Objection>,
     /// Where NAT leads it, if the gateway knows that. The port is zero unless it is forwarded.
     pub private: Option<SocketAddrV4>,
+    /// As [`Objection::Unsure`], of a change that may have ended even an open flow.
+    pub doubt: Option<u16>,
 }
 
 /// The first byte of the destination MAC, which no member's name has.
@@ -112,21 +119,24 @@ impl Advice {
         let private = self.private.unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
         let ([high, low], [a, b, c, d]) = (private.port().to_be_bytes(), private.ip().octets());
         let [x, y] = self.objection.map(Objection::to_trailer).unwrap_or_default();
-        let destination = Mac([ADVICE, self.objection.is_some().into(), 0, 0, x, y]);
+        let [v, w] = self.doubt.unwrap_or_default().to_be_bytes();
+        let flags = u8::from(self.objection.is_some()) | u8::from(self.doubt.is_some()) << 1;
+        let destination = Mac([ADVICE, flags, v, w, x, y]);
         Ethernet { destination, source: Mac([high, low, a, b, c, d]), ether_type }
     }
 
     /// Undoes [`Self::to_link`], for a frame from a gateway.
     #[inline]
     pub fn of(link: Ethernet) -> Self {
-        let (Mac([ADVICE, objects, _, _, x, y]), Mac([high, low, address @ ..])) =
+        let (Mac([ADVICE, flags, v, w, x, y]), Mac([high, low, address @ ..])) =
             (link.destination, link.source)
         else {
             return Self::default();
         };
         let private = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));
         Self {
-            objection: (objects != 0).then(|| Objection::from_trailer([x, y])),
+            doubt: (flags & 2 != 0).then(|| u16::from_be_bytes([v, w])),
+            objection: (flags & 1 != 0).then(|| Objection::from_trailer([x, y])),
             private: Some(private).filter(|it| !it.ip().is_unspecified()),
         }
     }

@@ -16,8 +16,8 @@ use crate::{
     tables::{RemoteEndpoint, WayIn},
 };
 
-/// A gateway has no flows, and so judges every packet. It gives up on rules that name more address groups than this.
-const MAX_ADDRESS_GROUPS: usize = 16;
+/// Of a port with more addresses, any may be routed elsewhere.
+const MAX_ROUTED_ADDRESSES: usize = 8;
 
 impl Config {
     /// Notes how far the host is that has sent a port's packet, or a message about it.
@@ -69,9 +69,12 @@ impl Config {
                 // Such rules see the VM's own port, which only its host knows.
                 can_judge = !port.is_stateless;
                 private = owner.only_source().map(|it| SocketAddrV4::new(it, 0));
-                if owner.addresses().all(|it| topology.way_in(claim.router, it) == WayIn::Down) {
-                    way = WayIn::Down;
-                }
+                let mut ways = owner.addresses().enumerate().map(|(number, it)| match number {
+                    ..MAX_ROUTED_ADDRESSES => topology.way_in(claim.router, it),
+                    _ => WayIn::Diverted,
+                });
+                let first = ways.next()?;
+                way = if ways.all(|it| it == first) { first } else { WayIn::Diverted };
             } else if let Some(via) = forward.map(|it| &it.0.via).or_else(floating)
                 && let IpAddr::V4(address) = via.private
             {
@@ -81,10 +84,14 @@ impl Config {
             }
         }
         let firewall = Firewall { rules: &tenant.rules, groups: port.groups.as_deref() };
-        let named = tenant.rules.count_address_groups(firewall.groups.unwrap_or_default());
-        can_judge &= named <= MAX_ADDRESS_GROUPS;
+        // Datagrams follow a new route, and TCP stays on its old one.
+        let is_rerouted = way == WayIn::Diverted && !matches!(transport, Transport::Tcp(_));
+        let needed_if_open = match can_judge {
+            true => is_rerouted.then_some(needed),
+            false => Some(needed.max(tenant.unjudged.last_of_rules(revoked))),
+        };
         // A middlebox has rules too.
-        if !can_judge || way == WayIn::Diverted {
+        if way == WayIn::Diverted {
             needed = revoked;
         }
         let mtu = topology.mtu(port.network);
@@ -95,12 +102,13 @@ impl Config {
             let from = can_judge.then_some(RemoteEndpoint { address: key.source, groups })?;
             revocation::objection((firewall, port.is_stateless), from, (&key, transport))
         };
-        let doubt = || {
+        let unsure = || {
             let has_room = member.is_none() || revocation::has_room(packet.bytes().len(), mtu);
             let since = if has_room { needed } else { tenant.version };
             (port.host_version < needed && can_open(key.protocol, transport))
                 .then(|| Objection::unsure(tenant.version, since))
         };
-        Some(Advice { objection: refusal().or_else(doubt), private })
+        let doubt = needed_if_open.map(|it| Objection::distance(tenant.version, it));
+        Some(Advice { objection: refusal().or_else(unsure), private, doubt })
     }
 }
