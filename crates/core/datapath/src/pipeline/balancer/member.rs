@@ -292,24 +292,36 @@ fn check_new(
     let (balancer, key) = (service.balancer, &flow.original);
     let me = view.tenant.ports.get(view.id).filter(|_| member.port == Some(view.id));
     let served = (service, member, me.ok_or(DropReason::FlowCut)?);
-    if flow.peer == OUTSIDE {
-        let router =
-            view.tenant.way_to_balancer(balancer, key.destination).ok_or(DropReason::NoRoute)?;
-        // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
+    // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
+    let check_as_outside = || {
         let anyone = FlowKey { source: unspecified(key.source), ..*key };
         let admits_anyone = || {
             service.listener.allows(anyone.source)
                 && check_rules(view, served, (OUTSIDE, &anyone)).is_ok()
         };
-        if view.tenant.routes_inside(router, key.source)
-            || view.tenant.private_ranges.contains(key.source) && !admits_anyone()
-        {
+        if view.tenant.private_ranges.contains(key.source) && !admits_anyone() {
             return Err(DropReason::InsideSource);
         }
-    } else if key.destination != vip_for(balancer, key)? {
+        check_rules(view, served, (OUTSIDE, key))
+    };
+    if flow.peer == OUTSIDE {
+        let router =
+            view.tenant.way_to_balancer(balancer, key.destination).ok_or(DropReason::NoRoute)?;
+        if view.tenant.routes_inside(router, key.source) {
+            return Err(DropReason::InsideSource);
+        }
+        return check_as_outside();
+    }
+    if key.destination != vip_for(balancer, key)? {
         return Err(DropReason::NotOwner);
     }
-    check_rules(view, served, (flow.peer, key))
+    // A middlebox that has the floating IP passes on the outside's calls too, from any address that is not routed inside.
+    let may_be_outsides = balancer.floating.is_some_and(|it| {
+        key.source.is_ipv4()
+            && !view.tenant.routes_inside(it.router, key.source)
+            && view.tenant.filter_of_vip(&it) == Some(flow.peer)
+    });
+    if may_be_outsides { check_as_outside() } else { check_rules(view, served, (flow.peer, key)) }
 }
 
 /// Whether a member sees the client's own address. A VM cannot be called from an address that it has itself.

@@ -535,6 +535,32 @@ fn a_balanced_call_from_the_port_of_a_direct_connection_leaves_an_untracked_memb
 }
 
 #[test]
+fn the_outside_gains_nothing_by_posing_as_the_tenant_behind_a_balancers_middlebox() {
+    let mut site = Site::new(true, 1);
+    let filter = site.world.vm(1, "10.0.0.200");
+    site.world.edit(|cloud| {
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+        cloud.add_network(0, 9, 1_400);
+    });
+    for (allowed, source, is_served) in [
+        (&[][..], "10.0.9.5:1", true),
+        (&["10.0.9.0/24", "203.0.113.0/24"], "10.0.9.5:2", false),
+        (&["10.0.9.0/24", "203.0.113.0/24"], "203.0.113.5:2", true),
+    ] {
+        site.edit(site.listeners[0], |it| {
+            if let Object::Listener(it) = it {
+                it.allowed = allowed.iter().map(|it| net(it)).collect();
+            }
+        });
+        let call =
+            Packet::new(source.parse().unwrap(), PUBLIC.parse().unwrap(), Kind::tcp("S", 1, 0));
+        let (_, seen) = site.world.send(Party::Outside, &call).unwrap();
+        assert_eq!(site.world.send(filter, &seen).is_some(), is_served, "{source}");
+    }
+}
+
+#[test]
 fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
     let address = "10.0.0.200";
     for keeps_source in [true, false] {
