@@ -173,10 +173,14 @@ fn assert_whole(cloud: &Cloud, folder: &Path) {
     for it in floating.iter_mut().flat_map(|it| it["port_forwardings"].as_array_mut().unwrap()) {
         *it = json!({"id": it["id"]});
     }
-    // Releases before 0.4.0 never raised the revision of a gateway's or a floating IP's port.
+    // Since 0.4.0, a gateway's or a floating IP's port has the revision of its device.
+    let devices = ["routers", "floatingips"].map(|it| listings[it][it].as_array().unwrap().clone());
     let ports = listings.get_mut("ports").unwrap()["ports"].as_array_mut().unwrap();
     for port in ports.iter_mut().filter(|it| it["project_id"] == "") {
-        port.as_object_mut().unwrap().retain(|it, _| it != "revision_number" && it != "updated_at");
+        let device = devices.iter().flatten().find(|it| it["id"] == port["device_id"]).unwrap();
+        for key in ["revision_number", "updated_at"] {
+            port[key] = device[key].clone();
+        }
     }
     // The cloud that a restore replaces has no router.
     eventually("the API has it", || get(cloud, "routers")["routers"] != json!([]));
