@@ -9,4 +9,11 @@
 
 The rest that a restore gives back needs no mark. Gateways hold back public addresses and prefixes. Current hosts deliver a private address or a MAC to the restored port, and no mark would reach the stale host.
 
-A wiped store cannot say which VLANs have changed projects. Marking all would cut every bridged VM off for as long as one host is away, so none is marked. A VLAN that changes projects while the command runs is marked a second after the switch.
+## After a lost store
+
+A wiped store cannot say which VLANs have changed projects, and to withhold all would cut every bridged VM off while one host is away. But a VLAN changes projects only once its ports' hosts have seen their deletion. So a host that has carried a network without a break knows that it is safe.
+
+- **Fix:** every new epoch marks its bridged networks as in doubt, until no host can have a forgotten port. Only a host that carried such a network just before goes on with it.
+- **Test:** `a_segment_in_doubt_is_bridged_only_by_a_host_that_has_carried_it_all_along`, `a_wiped_store_doubts_its_vlans_until_every_host_has_caught_up`, and the case B1b.
+- **Cost:** meanwhile a host that is new to that tenant, or has lost its earlier config, carries nothing on those networks, although their ports read `ACTIVE`. That lasts a second or two, or after a lost store until each silent host is retired.
+- **Rejected:** marking a network that has no VM's device. A revived VM can start before the API servers have looked.

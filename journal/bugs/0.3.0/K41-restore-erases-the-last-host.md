@@ -12,4 +12,4 @@
 
 **Cost.** One message a second to each earlier host of such a port, while its table is kept.
 
-**Left.** The list of hosts is not saved. If the restore takes the tenant from the erased host and its agent restarts, it tells nobody.
+[BE6](BE6-restore-erases-the-last-host.md) has what that left.

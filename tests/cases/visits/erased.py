@@ -7,7 +7,7 @@
     paused  as `third`, but the guest is paused throughout. In the control it runs.
 
 In the last two, and in the controls of the first two, the backup has another VM of the tenant on h1.
-With `whole`, it waits for a minute.
+With `whole`, it waits for a minute. With `wiped`, the store has lost all its disks.
 """
 
 import pathlib
@@ -35,7 +35,10 @@ def case():
     vm.migrate("h1")
     need(vm.paused or not compare(talks, before)[0], "the first move ended them")
     time.sleep(3)
-    lab.cloud.restore(5)
+    if "wiped" in sys.argv:
+        lab.restore_into_wiped_store()
+    else:
+        lab.cloud.restore(5)
     need(wait_for(lambda: all(lab.cloud.healthy(it) for it in lab.cloud.nodes), 40), "the cloud did not open")
     time.sleep(5)
     if how == "back" or how == "rebound" and not rig.CONTROL:

@@ -158,6 +158,8 @@ impl Object {
                 dns_domain: _,
                 former_subnets: _,
                 is_withheld,
+                // It is set only as an epoch begins.
+                is_in_doubt: _,
                 qos_policy: _,
                 segment: _,
                 unknown: _,

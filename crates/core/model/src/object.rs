@@ -109,6 +109,10 @@ pub struct Network {
     /// It carries nothing, because a restore has brought it back while another project may be on its segment.
     #[schema(22)]
     pub is_withheld: bool,
+    /// A lost store cannot say whether its segment has gone to another project since the backup. That would
+    /// have waited for its ports' hosts. So only a host that has carried it without a break goes on.
+    #[schema(23)]
+    pub is_in_doubt: bool,
     /// The policy of each of its ports that has none of its own.
     #[schema(60)]
     pub qos_policy: Option<Id>,

@@ -3,7 +3,10 @@
 //! To a host that misses a restore, an erased port is like a deleted one. So it gets the same [releases](crate::releases).
 //! If the store cannot say what was erased, every host is [waited for](crate::View::has_forgotten_ports) instead.
 
-use meshgate_model::{DecodeError, Id, Object, Snapshot, TenantId, Transaction, Version};
+use meshgate_model::{
+    DecodeError, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId, Transaction,
+    Version,
+};
 use meshgate_neutron::{
     Tenant,
     state::{Key, Network, Port, lbaas::Balancer},
@@ -65,27 +68,68 @@ fn erased(old: &Tenant, new: Option<&Tenant>, at: Version) -> Vec<(ReleaseKey, R
     ports.chain(balancers(old).into_iter().filter(|(key, it)| kept.get(key) != Some(it))).collect()
 }
 
+/// Marks every bridged network of an epoch that is about to begin. The API servers lift that once no host
+/// can have a forgotten port.
+pub fn doubt_segments(begun: &mut Snapshot) {
+    for (.., object) in objects(begun) {
+        if let Object::Network(network) = object {
+            network.is_in_doubt = network.segment.is_some();
+        }
+    }
+}
+
+fn objects(snapshot: &mut Snapshot) -> impl Iterator<Item = (TenantId, Id, &mut Object)> {
+    snapshot.tenants.iter_mut().flat_map(|whole| {
+        let tenant = whole.tenant;
+        let records = whole.records.iter_mut();
+        records.filter_map(move |(id, it)| Some((tenant, *id, it.as_mut()?.object.as_mut()?)))
+    })
+}
+
+/// Adds the hosts that the `live` port has had since. They then keep its tenant, and its next host asks them.
+fn note_erased_hosts(port: &mut meshgate_model::Port, live: &meshgate_model::Port) {
+    let previous = live.detail.iter().flat_map(|it| &it.previous);
+    let bindings = live.prepared.iter().chain(&live.binding).chain(previous);
+    let mut new = Vec::<HostRef>::new();
+    for host in bindings.map(|it| it.host).chain(live.erased_hosts()) {
+        if port.own_hosts().chain(new.iter().map(|it| it.id)).all(|it| it != host.id) {
+            new.push(host);
+        }
+    }
+    if !new.is_empty() {
+        new.extend(port.erased_hosts());
+        new.truncate(MAX_PREVIOUS_BINDINGS);
+        port.detail.get_or_insert_default().erased_hosts = new;
+    }
+}
+
 impl View {
-    /// Marks the bridged networks that a `backup` would bring back. The API servers lift that once it is safe.
-    pub fn withhold_segments(&self, backup: &mut Snapshot) {
-        for whole in &mut backup.tenants {
-            for (id, record) in &mut whole.records {
-                if let Some(Object::Network(old)) =
-                    record.as_mut().and_then(|it| it.object.as_mut())
-                {
-                    let live = self.tenant(whole.tenant).and_then(|it| it.get::<Network>(*id));
+    /// Notes in a `backup` what has happened here since: which bridged networks it would bring back, and where
+    /// its ports have been. The API servers lift a network's mark once that is safe.
+    pub fn annotate(&self, backup: &mut Snapshot) {
+        for (tenant, id, object) in objects(backup) {
+            let tenant = self.tenant(tenant);
+            match object {
+                Object::Network(old) => {
+                    let live = tenant.and_then(|it| it.get::<Network>(id));
                     old.is_withheld = old.segment.is_some()
                         && live.is_none_or(|it| {
                             it.object.segment != old.segment || it.object.is_withheld
                         });
                 }
+                Object::Port(old) if let Some(live) = tenant.and_then(|it| it.get::<Port>(id)) => {
+                    note_erased_hosts(old, &live.object);
+                }
+                _ => {}
             }
         }
     }
 
-    /// The networks of a tenant that are withheld and should not be, or the reverse.
-    pub(crate) fn wrongly_marked(&self, tenant: &Tenant) -> Vec<Id> {
-        let is_wrong = |&(id, Network { object, .. }): &(Id, &Network)| {
+    /// The networks of a tenant whose marks are wrong, as they should be.
+    pub(crate) fn wrongly_marked(&self, tenant: &Tenant) -> Vec<(Id, Network)> {
+        let awaits_host = self.restore_awaits.is_some();
+        let mended = |(id, network): (Id, &Network)| {
+            let object = &network.object;
             let is_contested =
                 releases::of(&self.releases, Held::Segment, None).any(|(key, it)| {
                     it.segment == object.segment
@@ -94,10 +138,14 @@ impl View {
                         && (key.project != tenant.id() || object.is_withheld)
                         && self.hosts_without(key, it).next().is_some()
                 });
-            object.is_withheld
-                != (is_contested || object.is_withheld && self.restore_awaits.is_some())
+            let is_withheld = is_contested || object.is_withheld && awaits_host;
+            let is_in_doubt = object.is_in_doubt && awaits_host;
+            ((is_withheld, is_in_doubt) != (object.is_withheld, object.is_in_doubt)).then(|| {
+                let object = meshgate_model::Network { is_withheld, is_in_doubt, ..object.clone() };
+                (id, Network { object, ..network.clone() })
+            })
         };
-        tenant.find(Key::CloudWide).filter(is_wrong).map(|it| it.0).collect()
+        tenant.find(Key::CloudWide).filter_map(mended).collect()
     }
 
     pub(crate) fn with_wrong_marks(&self) -> impl Iterator<Item = TenantId> {

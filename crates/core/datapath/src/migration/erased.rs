@@ -1,4 +1,4 @@
-//! The hosts whose bindings a restore has erased. A run names its parent's host only by a tag, and
+//! The hosts whose bindings a lost store has forgotten. A run names its parent's host only by a tag, and
 //! no config has the address of such a one. So it makes itself known.
 
 use meshgate_model::{HostRef, MAX_PREVIOUS_BINDINGS};
@@ -39,8 +39,8 @@ impl ErasedHosts {
             hosts.filter(|host| host.id != it.me).for_each(|host| remember(&mut self.others, host));
         }
         let (own, epoch, me) = (cx.ownership(), cx.epoch(), cx.host.me.map(|it| it.id));
-        let is_erased = own.fence().epoch() < epoch
-            && own.table.is_some_and(|it| it.has_met_guest && !it.is_frozen)
+        let is_erased = own.holds.epoch() < epoch
+            && own.table.is_some()
             && cx.config.is_none_or(|port| port.own_hosts().all(|it| Some(it) != me));
         if !is_erased {
             return;

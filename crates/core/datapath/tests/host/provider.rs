@@ -3,7 +3,7 @@
 use std::net::Ipv6Addr;
 
 use meshgate_datapath::services::{self, ndp};
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::{Mac, Object, ObjectRef};
 use meshgate_testkit::{ethernet_frame, ipv6_for};
 use meshgate_wire::packet::{Arp, Ip};
 
@@ -355,4 +355,29 @@ fn a_guest_that_confirms_its_entry_for_a_virtual_ip_asks_the_wire_too() {
     let question = services::arp_request((world.mac(client), ip("10.0.0.7")), ip(VIP));
     world.emit(client, &[&VIRTUAL_MAC.0, &question[6..]].concat());
     assert_eq!(world.wire, [(1, question.to_vec())]);
+}
+
+#[test]
+fn a_segment_in_doubt_is_bridged_only_by_a_host_that_has_carried_it_all_along() {
+    for (was_deleted, count) in [(true, 0), (false, 1)] {
+        let (mut world, red, _) = red_and_green();
+        let frame = services::arp_request((world.mac(red), ip("10.0.0.5")), ip("10.0.0.254"));
+        let (mut backup, network) = (world.cloud.clone(), world.cloud.read(red).network);
+        if let Some(Object::Network(network)) = backup.objects(red.tenant).get_mut(&network) {
+            network.is_in_doubt = true;
+        }
+        if was_deleted {
+            world.edit(|cloud| [red.id, network].map(|it| cloud.delete(it)));
+        }
+        for _ in 0..2 {
+            crate::patience::restore(&mut world, &backup);
+            world.boot(red);
+            world.wait(2_000);
+            world.emit(red, &frame);
+            assert_eq!(world.wire.len(), count, "{was_deleted}");
+        }
+        world.edit_network(|it| it.is_in_doubt = false);
+        world.emit(red, &frame);
+        assert_eq!(world.wire.len(), 1, "{was_deleted}");
+    }
 }

@@ -48,6 +48,41 @@ fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
     }
 }
 
+/// Either the restore names its erased host, or that host has another VM and makes itself known.
+#[test]
+fn a_guest_that_goes_to_a_third_host_after_a_restore_keeps_its_connections() {
+    for how in 0..8 {
+        let [is_named, is_paused, is_prepared] = [1, 2, 4].map(|bit| how & bit != 0);
+        let (mut world, vm, all) = talking();
+        world.answers_probes = !is_paused;
+        let mut backup = world.cloud.clone();
+        if is_named {
+            backup.detail(vm).erased_hosts = vec![host_ref(1)];
+        } else {
+            world.vm(1, "10.0.0.6");
+            backup = world.cloud.clone();
+        }
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        if !is_paused {
+            resume(&mut world, vm, 1);
+        }
+        world.wait(10_000);
+        restore(&mut world, &backup);
+        world.wait(5_000);
+        if is_named {
+            world.restart(1, Disk::Kept);
+        }
+        if is_prepared {
+            world.edit(|cloud| cloud.prepare(vm, 2));
+        }
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.wait(2_000);
+        resume(&mut world, vm, 2);
+        assert!(world.works(&all[0]), "{is_named} {is_paused} {is_prepared}");
+    }
+}
+
 /// The guest sends nothing by itself. Returns how many ARP probes it has been sent.
 fn listen(world: &mut World, millis: u64) -> usize {
     world.probes.clear();

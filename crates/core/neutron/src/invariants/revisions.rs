@@ -101,7 +101,9 @@ fn shown_of(port: &Port) -> impl PartialEq {
 fn without_unshown(resource: &Resource) -> Resource {
     let mut resource = resource.clone();
     match &mut resource {
-        Resource::Network(it) => it.uplink = None,
+        Resource::Network(it) => {
+            (it.uplink, it.object.is_withheld, it.object.is_in_doubt) = (None, false, false)
+        }
         Resource::Subnet(it) => it.uplink_port = None,
         Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => it.object.floating = None,

@@ -236,14 +236,8 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }
             Work::Mend(_) => {
-                for id in context.view.wrongly_marked(draft.tenant()) {
+                for (id, network) in context.view.wrongly_marked(draft.tenant()) {
                     let _ = draft.attempt(context, addresses, |edit| {
-                        let Some(mut network) =
-                            edit.get::<meshgate_neutron::state::Network>(id).cloned()
-                        else {
-                            return Ok(());
-                        };
-                        network.object.is_withheld ^= true;
                         edit.put(id, network);
                         Ok(())
                     });

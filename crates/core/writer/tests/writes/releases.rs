@@ -1,8 +1,8 @@
 //! An address or a VLAN goes to another project only when nobody can still use it for the last.
 
-use meshgate_model::{Formats, Outcome};
+use meshgate_model::{Formats, Object, Outcome, Snapshot};
 use meshgate_wire::stream::{Devices, Progress};
-use meshgate_writer::{View, Work, Write, account_for_epoch};
+use meshgate_writer::{View, Work, Write, account_for_epoch, doubt_segments};
 use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::post, store::Store};
@@ -350,7 +350,7 @@ fn a_vlan_that_a_restore_gives_back_carries_nothing_while_a_host_may_bridge_it_f
     let (network, backup) = (vlan(rig, "red"), rig.store.clone());
     for expected in [0, 1] {
         let mut restored = backup.snapshot();
-        View::of(&rig.store.snapshot()).unwrap().withhold_segments(&mut restored);
+        View::of(&rig.store.snapshot()).unwrap().annotate(&mut restored);
         assert_eq!(withheld(&View::of(&restored).unwrap()), expected);
         if expected == 0 {
             delete(rig, "network", &network);
@@ -506,6 +506,58 @@ fn a_wiped_store_waits_for_no_host_to_move_a_vm_or_to_fill_a_new_network() {
     rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}));
     let (network, _) = &shared(rig, private());
     assert_eq!(["red", "green"].map(|it| vm(rig, it, network).1), ["10.0.0.2", "10.0.0.3"]);
+}
+
+fn objects(snapshot: &Snapshot) -> impl Iterator<Item = &Object> {
+    let records = snapshot.tenants.iter().flat_map(|it| &it.records);
+    records.filter_map(|it| it.1.as_ref()?.object.as_ref())
+}
+
+#[test]
+fn a_wiped_store_doubts_its_vlans_until_every_host_has_caught_up() {
+    let rig = &mut start();
+    let network = json!({"provider:network_type": "vlan", "provider:physical_network": "cable",
+        "provider:segmentation_id": 100});
+    let (_, network) = run(rig, post("admin", "network", network));
+    let (mut backup, mut begun) = (rig.store.clone(), rig.store.snapshot());
+    doubt_segments(&mut begun);
+    for it in begun.tenants {
+        let records = it.records.into_iter().map(|(id, record)| (id, record.unwrap()));
+        backup.tenants.insert(it.tenant, (it.head, records.collect()));
+    }
+    lose_store(rig, backup);
+    for (hosts, expected) in [(&OTHER[..], 1), (&BOTH, 0)] {
+        hear(rig, hosts);
+        for write in rig.servers[0].cache.reclaims() {
+            rig.run(0, write);
+        }
+        let is_doubted = |it: &&Object| matches!(it, Object::Network(it) if it.is_in_doubt);
+        assert_eq!(objects(&rig.store.snapshot()).filter(is_doubted).count(), expected);
+    }
+    rig.feed(0);
+    assert_eq!(rig.get("admin", &format!("networks/{}", network["id"].as_str().unwrap())), network);
+}
+
+#[test]
+fn a_restored_port_names_the_hosts_that_it_has_had_since_the_backup() {
+    let rig = &mut start();
+    let network = &unshared(rig);
+    let ((made, _), mut backup) = (vm(rig, "blue", network), rig.store.snapshot());
+    let path = format!("ports/{}", made["id"].as_str().unwrap());
+    for host in ["host-1", "host-0", "host-1"] {
+        rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": host}}));
+    }
+    let hosts = |snapshot: &Snapshot| {
+        objects(snapshot).find_map(|it| match it {
+            Object::Port(port) => Some(Vec::from_iter(port.own_hosts())),
+            _ => None,
+        })
+    };
+    let mut again = backup.clone();
+    View::of(&rig.store.snapshot()).unwrap().annotate(&mut backup);
+    View::of(&backup).unwrap().annotate(&mut again);
+    let expected = Some(BOTH.map(|it| rig.agent(it)).into());
+    assert_eq!([hosts(&backup), hosts(&again)], [expected.clone(), expected]);
 }
 
 #[test]

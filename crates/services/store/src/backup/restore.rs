@@ -83,7 +83,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         live.and_then(|it| View::of(&it).ok()).filter(|_| !old.is_blank() && old.closure.is_none())
     {
         require_no_upgrade(&live)?;
-        live.withhold_segments(&mut snapshot);
+        live.annotate(&mut snapshot);
     }
     let claim = Claim::new(client);
     let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, old).await?;

@@ -60,6 +60,7 @@ pub(super) async fn begin_epoch(
     claim.sweep().await?;
     ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
 
+    meshgate_writer::doubt_segments(&mut snapshot);
     let (keys, mark) = (client.keys.epoch(epoch), rand::random());
     let backed_up = kept_part(&snapshot.tenants);
     let seeds = (rand::random(), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());

@@ -78,7 +78,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status.problems.extend(absent.take(MAX_NAMES).map(|(_, name)| {
         format!(
             "{name} may serve ports that the store has forgotten, so no older network takes a new \
-             port: bring it back, or switch it off and retire it"
+             port, and no host begins to bridge one: bring it back, or switch it off and retire it"
         )
     }));
     status.problems.extend(view.withheld_networks().take(MAX_NAMES).map(|id| {
