@@ -1,10 +1,4 @@
-# Unfinished fixes, and untraced seeds
-
-These commits are in the history, but their changes are not in the tree. The full tests have not run on them.
-
-| commit | is meant to mend |
-|---|---|
-| 43a9ee17, 63c58956 | K56, a gateway that loses large frames |
+# Untraced seeds
 
 | seed | at | what happens |
 |---|---|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Waits and losses after faults of the control plane. Cases: agent, member, epoch, forced, large_frames, together."""
+"""Waits and losses after faults of the control plane. Cases: agent, member, epoch, forced, large_frames, border, together."""
 
 import sys
 import time
@@ -67,6 +67,19 @@ def large_frames():
     sh(f"nft add table ip large '{{ chain in {{ type filter hook input priority 0; {rule}; }}; }}'", "g0")
     passes = wait_for(lambda: send(vm, OUTSIDE), 10)
     return not passes, f"datagrams of 1,000 bytes {'pass' if passes else 'are still lost after 10 s'}"
+
+
+def border():
+    """One of two gateways loses what it sends to its border router, which still answers ARP. In the control it loses nothing."""
+    lab = Lab(hosts=4, gateways=2)
+    lab.cloud.command("zone near g0 h0")
+    vm = lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h0")
+    require(lambda: send(vm, OUTSIDE), "NAT")
+    time.sleep(2)
+    if not CONTROL:
+        sh("nft add table ip border '{ chain out { type filter hook forward priority 0; oif eth0 drop; }; }'", "g0")
+    passes = wait_for(lambda: send(vm, OUTSIDE), 10)
+    return not passes, f"datagrams {'pass' if passes else 'are still lost after 10 s'}"
 
 
 def together():

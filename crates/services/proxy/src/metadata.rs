@@ -17,7 +17,10 @@ use meshgate_wire::proxy::metadata::{
     ASK_ANOTHER_HEADER, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SERVER_HEADER,
     SOURCE_HEADER,
 };
-use tokio::{net::TcpStream, time::sleep};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep},
+};
 
 use crate::{Ended, Peer, Stack, metrics::Metrics, servers::Servers};
 
@@ -28,6 +31,9 @@ const MAX_HEAD_BYTES: usize = 8 << 10;
 /// An API server that answers no handshake or no ping in this time is left, however slow Nova may be.
 const SILENCE_TIME: Duration = Duration::from_secs(2);
 const PING_PAUSE: Duration = Duration::from_millis(500);
+
+/// After a slower answer the next server is preferred. If Nova is to blame, that costs only a connection.
+const SLOW_TIME: Duration = Duration::from_millis(300);
 
 /// A host whose guests have all booted keeps no connection.
 const IDLE_TIME: Duration = Duration::from_secs(30);
@@ -182,11 +188,13 @@ async fn answer<'a, T, F: Future<Output = Outcome>>(
         }
         let mut refusal = None;
         for (number, server) in servers.in_order() {
+            let began = Instant::now();
             match ask(server).await {
                 Outcome::Answer(reply) => {
                     let has_failed = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT]
                         .contains(&reply.status());
-                    servers.prefer(number + usize::from(has_failed));
+                    servers
+                        .prefer(number + usize::from(has_failed || began.elapsed() >= SLOW_TIME));
                     return reply;
                 }
                 Outcome::Refusal(reply) => refusal = Some(reply),
@@ -218,6 +226,19 @@ fn reply(status: StatusCode, body: impl Into<Bytes>) -> Reply {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_has_answered_slowly_is_left() {
+        let servers = Servers::new(vec![(SLOW_TIME, StatusCode::ACCEPTED), Default::default()]);
+        let ask = async |&(delay, status): &_| {
+            sleep(delay).await;
+            Outcome::Answer(reply(status, ""))
+        };
+        servers.prefer(0);
+        for status in [202, 200] {
+            assert_eq!(answer(&servers, &Method::GET, &ask).await.status(), status);
+        }
+    }
 
     #[tokio::test]
     async fn a_request_leaves_a_server_that_cannot_serve_it_unless_it_may_have_had_an_effect() {

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{Generation, HostId, HostRef, Id, TenantId};
 use meshgate_schema::Message;
+use meshgate_wire::packet::ETHERNET_BYTES;
 use meshgate_wire::tunnel::{
     End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys,
 };
@@ -17,6 +18,9 @@ use crate::{
     Counter, DropReason,
     gateway::{Gateway, GatewaySink, queues::millis},
 };
+
+/// A link may lose only large frames. The other probes show that a host is there at all.
+const LARGE_PROBE_EVERY: u64 = 4;
 
 impl Gateway {
     fn health_report(&self, now: Duration) -> HealthReport {
@@ -65,12 +69,10 @@ impl Gateway {
             self.send_to_peer(by, gateway, PeeringMessage::Request(request), sink);
         }
         for (host, number) in self.peering.panel.begin_round(&self.config.hosts) {
-            self.send_to_peer(
-                host,
-                me,
-                PeeringMessage::Request(PeerRequest { number, ..request }),
-                sink,
-            );
+            let request = PeeringMessage::Request(PeerRequest { number, ..request });
+            let full = usize::from(self.config.largest_mtu) + ETHERNET_BYTES;
+            let length = if number.is_multiple_of(LARGE_PROBE_EVERY) { full } else { 0 };
+            self.send_padded((host, me), request, length, sink);
         }
         self.detours.patrol(&self.config.hosts, now);
         let (hosts, sought) = self.detours.begin_round(now);
@@ -154,7 +156,8 @@ impl Gateway {
         if header.tenant != TenantId::FLEET || !self.config.gateways.contains_key(&peer) {
             return Err(DropReason::Unsupported);
         }
-        match self.open_from_peer(peer, payload)? {
+        let length = payload.len().saturating_sub(header.source.generation.0 as usize);
+        match self.open_from_peer(peer, &payload[..length])? {
             PeeringMessage::Request(request) if Some(peer) == self.id() => {
                 self.peering.take_echo(by, request);
                 self.detours.take_echo(by.id, now);
@@ -227,13 +230,27 @@ impl Gateway {
         message: PeeringMessage,
         sink: &mut impl GatewaySink,
     ) {
+        self.send_padded((by, peer), message, 0, sink);
+    }
+
+    /// Zeros fill its payload to that `length`. Their number takes the place of the source's generation.
+    fn send_padded(
+        &mut self,
+        (by, peer): (HostRef, HostId),
+        message: PeeringMessage,
+        length: usize,
+        sink: &mut impl GatewaySink,
+    ) {
         let Some(me) = self.id() else { return };
-        let [source, destination] =
-            [me, peer].map(|id| End { port: Id(id.0), generation: Generation::NONE });
+        let message = message.encode();
+        let padding = length.saturating_sub(HEADER_BYTES + message.len());
+        let source = End { port: Id(me.0), generation: Generation(padding as u64) };
+        let destination = End { port: Id(peer.0), generation: Generation::NONE };
         let (kind, marks) = (Kind::Probe, Marks::Probe(ProbeOf::Gateway));
         let header = Header { kind, marks, source, destination, ..Header::default() };
         // It is sealed for the peer first, so that a host which passes it on cannot speak for a gateway.
-        let Ok(inner) = self.seal(peer, header, &message.encode()).map(|it| it.datagram.to_vec())
+        let Ok(inner) =
+            self.seal(peer, header, &message).map(|it| [it.datagram, &vec![0; padding]].concat())
         else {
             return;
         };
