@@ -36,7 +36,7 @@ def case():
     need(vm.paused or not compare(talks, before)[0], "the first move ended them")
     time.sleep(3)
     if "wiped" in sys.argv:
-        lab.restore_into_wiped_store()
+        rig.World.restore_into_wiped_store(lab)
     else:
         lab.cloud.restore(5)
     need(wait_for(lambda: all(lab.cloud.healthy(it) for it in lab.cloud.nodes), 40), "the cloud did not open")
