@@ -143,6 +143,7 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	options := []grpc.ServerOption{
 		grpc.Creds(admittedClients{credentials.NewTLS(tls)}),
 		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ChainUnaryInterceptor(tellLastingQuota()),
 	}
 	if least := cfg.GRPCKeepAliveMinTime; least > 0 {
 		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: least}))

@@ -8,4 +8,4 @@
 - **Cost:** an agent that is down holds back the new features until it returns or is retired, also if it was upgraded before it died. One key in the store, which older releases ignore.
 
 Waiting some seconds before the format rises would not have covered a reboot. Relays and API servers are not enrolled, so an old one that is down still holds nothing back; it stops when it meets what it cannot read.
-A host of 0.2.0 is taken for one of 0.3.0 if no process of 0.2.0 ever ran beside a new API server.
+[CC4](CC4-absent-old-host.md) has two gaps that this left.

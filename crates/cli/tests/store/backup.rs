@@ -249,4 +249,19 @@ async fn a_store_that_is_over_half_full_begins_a_new_epoch() {
     })
     .await;
     writer.check().await;
+
+    // That room is not the API servers' to give away, and a restart does not find the store full.
+    eventually("its size is known", async || writer.store.size().is_some()).await;
+    assert_eq!(writer.store.size().map(|it| it.quota_bytes).unwrap_or(8 << 20), 8 << 20);
+    members.kill_all();
+    members.start_all().await;
+    writer.record_bytes = 100;
+    eventually("a write is saved", async || match writer.store.commit(&writer.next()).await {
+        Outcome::Refused(refusal) => {
+            assert_ne!(refusal, meshgate_model::Refusal::Full);
+            false
+        }
+        _ => true,
+    })
+    .await;
 }

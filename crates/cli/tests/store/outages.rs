@@ -76,6 +76,25 @@ async fn without_a_majority_nothing_is_fresh_and_a_refused_write_never_appears()
     expect_versions(&mut feed, 2, 2).await;
 }
 
+/// As it does on a full file system.
+#[tokio::test]
+async fn a_member_whose_etcd_keeps_exiting_beside_a_dead_one_comes_back_by_itself() {
+    let mut members = Members::new(3);
+    let fault = members.path("fault");
+    members.before_etcd(&format!("[ \"$1\" = --version -o ! -e {} ] || exit 1", fault.display()));
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(1).await;
+    members.kill(2);
+    std::fs::write(&fault, "").unwrap();
+    crate::members::send(members.etcd_pid(0), Signal::KILL);
+    eventually("it has exited twice", async || members.log(0).matches("status: 1").count() >= 2)
+        .await;
+    std::fs::remove_file(&fault).unwrap();
+    writer.save(1).await;
+    writer.check().await;
+}
+
 #[tokio::test]
 async fn a_store_full_of_history_makes_room_by_itself() {
     let mut members = Members::new(1);

@@ -78,6 +78,15 @@ pub fn doubt_segments(begun: &mut Snapshot) {
     }
 }
 
+/// A restore takes no agent back to another release, so the `live` store's record of those stays.
+pub fn keep_upgrade(live: &Snapshot, backup: &mut Snapshot) {
+    let name = GlobalKey::Upgrade.to_string();
+    if let Some(record) = live.globals.iter().find(|it| it.0 == name) {
+        backup.globals.retain(|it| it.0 != name);
+        backup.globals.insert(backup.globals.partition_point(|it| it.0 < name), record.clone());
+    }
+}
+
 fn objects(snapshot: &mut Snapshot) -> impl Iterator<Item = (TenantId, Id, &mut Object)> {
     snapshot.tenants.iter_mut().flat_map(|whole| {
         let tenant = whole.tenant;

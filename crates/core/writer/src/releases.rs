@@ -76,6 +76,13 @@ pub(crate) struct Release {
     pub segment: Option<Segment>,
 }
 
+impl Release {
+    /// About what it takes in the store.
+    pub fn bytes(&self) -> usize {
+        256 + size_of_val(&self.hosts[..])
+    }
+}
+
 /// What the hosts are known to have applied.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Applied {
@@ -172,6 +179,18 @@ pub(crate) fn lost(old: &Port, new: Option<&Port>) -> Vec<Held> {
 }
 
 impl View {
+    /// Follows the store.
+    pub(crate) fn set_release(&mut self, key: ReleaseKey, release: Option<Release>) {
+        let bytes = self.release_bytes.remove(&key.project).unwrap_or_default()
+            + release.as_ref().map_or(0, Release::bytes);
+        let old = match release {
+            Some(release) => self.releases.insert(key, release),
+            None => self.releases.remove(&key),
+        };
+        let bytes = bytes.saturating_sub(old.as_ref().map_or(0, Release::bytes));
+        self.release_bytes.extend((bytes > 0).then_some((key.project, bytes)));
+    }
+
     /// The last revision that a host is known to have applied.
     pub fn applied_by(&self, host: HostId) -> meshgate_model::Revision {
         self.applied.by(host).revision

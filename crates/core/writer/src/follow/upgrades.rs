@@ -5,7 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Format, Formats, HostId, TenantId, Transaction};
+use meshgate_model::{Format, Formats, HostId, Id, TenantId, Transaction};
+use meshgate_neutron::{
+    Tenant,
+    state::{Access, Kind, Network, Policy, Port, Subnet},
+};
 use meshgate_schema::Schema;
 
 use crate::{View, global::GlobalKey};
@@ -28,27 +32,42 @@ pub(crate) struct Upgrade {
     /// In order.
     #[schema(3)]
     awaited: Vec<HostId>,
+    /// The last agent's serial, while any is awaited. An older API server may enrol more, and leave this record alone.
+    #[schema(4)]
+    last: Option<Id>,
 }
 
 impl Default for Upgrade {
     /// That of a new cloud.
     fn default() -> Self {
-        Self { to: NEWEST, from: NEWEST, awaited: Vec::new() }
+        Self { to: NEWEST, from: NEWEST, awaited: Vec::new(), last: None }
     }
 }
 
 impl Upgrade {
-    /// Stands in where the store is from a release that kept none.
-    const UNRECORDED: &Self = &Self { to: Format::THIRD, from: Format::THIRD, awaited: Vec::new() };
-
     fn format_of(&self, agent: HostId) -> Format {
-        if self.awaited.binary_search(&agent).is_ok() { self.from } else { self.to }
+        let is_later = self.last.is_some_and(|it| it < agent.serial());
+        if is_later || self.awaited.binary_search(&agent).is_ok() { self.from } else { self.to }
     }
+}
+
+/// Whether it has something that shows that the cloud has been on the third format.
+fn uses_third_format(tenant: &Tenant) -> bool {
+    let kinds = [Kind::Balancer, Kind::Trunk, Kind::AddressGroup, Kind::Log, Kind::QosPolicy];
+    kinds.into_iter().chain([Kind::AddressScope, Kind::ImportRecord]).any(|it| tenant.count(it) > 0)
+        || tenant.all::<Policy>().any(|(_, it)| it.access != Access::External)
+        || tenant.all::<Subnet>().any(|(_, it)| it.object.cidr.addr().is_ipv6())
+        || tenant.all::<Network>().any(|(_, it)| it.object.segment.is_some())
+        || tenant
+            .all::<Port>()
+            .any(|(_, it)| it.object.is_stateless || it.object.project().guest().is_some())
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Upgrades {
     stored: Option<Upgrade>,
+    /// Looked for once, and only in a store without that record.
+    uses_third_format: Option<bool>,
     /// What each connected agent supports at least, and each that has left since the store was last right.
     seen: BTreeMap<HostId, Format>,
     /// Those two together, unless either has changed.
@@ -61,7 +80,7 @@ pub(super) struct Upgrades {
 
 impl Upgrades {
     pub fn on_stored(&mut self, stored: Option<Upgrade>) {
-        (self.stored, self.current) = (stored, None);
+        (self.stored, self.current, self.uses_third_format) = (stored, None, None);
     }
 
     pub fn on_fleet_change(&mut self) {
@@ -95,7 +114,14 @@ impl Upgrades {
 
     fn current(&mut self, view: &View) -> &Upgrade {
         self.current.get_or_insert_with(|| {
-            let stored = self.stored.as_ref().unwrap_or(Upgrade::UNRECORDED);
+            // The store is from a release that kept no record. Only a sign of 0.3.0 rules out 0.2.0.
+            let stored = self.stored.clone().unwrap_or_else(|| {
+                let look = || view.tenants().any(uses_third_format);
+                let is_third = self.seen.values().any(|&it| it == Format::THIRD)
+                    || *self.uses_third_format.get_or_insert_with(look);
+                let to = if is_third { Format::THIRD } else { Format::SECOND };
+                Upgrade { to, ..Upgrade::default() }
+            });
             let mut current = Upgrade::default();
             self.names.clear();
             for (id, host) in view.hosts() {
@@ -105,6 +131,9 @@ impl Upgrades {
                     current.awaited.push(id);
                     self.names.extend((self.names.len() < MAX_NAMED).then(|| host.name.clone()));
                 }
+            }
+            if !current.awaited.is_empty() {
+                current.last = view.hosts().map(|(id, _)| id.serial()).max();
             }
             current
         })

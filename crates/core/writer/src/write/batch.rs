@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
-use meshgate_neutron::{Draft, Error, Response, Tenant, mending, ranges, rebind, state::Port};
+use meshgate_neutron::{
+    Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port,
+};
 
 use super::{
     Answer, Work, Write,
@@ -16,6 +18,7 @@ use crate::{
     follow::upgrades::Upgrade,
     global::{Fact, GlobalKey, SavedReply},
     nova::saved::{self, SavedKey},
+    releases,
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
@@ -27,6 +30,9 @@ const UPKEEP_RECORDS: usize = 1024;
 
 /// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
 const MAX_SAVED_REPLY_BYTES: usize = 32 << 20;
+
+/// Room for about 250,000 releases of one project, which wait for a dead host. Its members then add nothing.
+const MAX_RELEASE_BYTES: usize = 64 << 20;
 
 pub(super) struct Batch<'a> {
     context: RequestContext<'a>,
@@ -134,8 +140,8 @@ impl<'a> Batch<'a> {
                 return Decision::NotYet(response);
             }
         }
-        let frees =
-            changes && (write.work.takes_away() || self.draft.tenant().stored_bytes() < bytes);
+        let shrinks = || self.draft.tenant().stored_bytes() < bytes && !self.has_gained(touched);
+        let frees = changes && (write.work.takes_away() || shrinks());
         let needs_room = (changes || write.key.is_some()) && !frees && !write.work.cannot_wait();
         if needs_room && let Err(refusal) = self.check_room(write) {
             self.draft.roll_back(savepoint);
@@ -183,6 +189,14 @@ impl<'a> Batch<'a> {
         done.inspect_err(|_| self.addresses = before)
     }
 
+    /// Whether a port has a new address or MAC, by the writes `from` that position on. Each takes room once it is given up.
+    fn has_gained(&self, from: usize) -> bool {
+        self.draft.replaced(from).any(|(id, old)| match (old, self.draft.tenant().get(id)) {
+            (Resource::Port(old), Some(new)) => !releases::lost(new, Some(old)).is_empty(),
+            _ => false,
+        })
+    }
+
     fn check_room(&self, write: &Write) -> Result<(), Answer> {
         let view = self.context.view;
         // A host asks for ranges for a VM that exists already.
@@ -196,7 +210,13 @@ impl<'a> Batch<'a> {
                 "This project has used too many Idempotency-Keys in the last minutes. Slow down.",
             ));
         }
-        let beside = reply_bytes + saved::bytes_of(self.base.id(), view);
+        let released = view.release_bytes.get(&write.work.payer()).copied().unwrap_or_default();
+        if released >= MAX_RELEASE_BYTES {
+            let message = "This project has given up too many addresses that a host has yet to \
+                           let go. Nothing was changed. Tell the operator.";
+            return Err(Error::unavailable(message).into());
+        }
+        let beside = released + reply_bytes + saved::bytes_of(self.base.id(), view);
         Ok(view.space.admit_member(self.draft.tenant().stored_bytes() + beside)?)
     }
 

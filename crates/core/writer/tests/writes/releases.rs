@@ -561,6 +561,34 @@ fn a_restored_port_names_the_hosts_that_it_has_had_since_the_backup() {
 }
 
 #[test]
+fn what_a_dead_host_withholds_counts_against_the_project_that_gave_it_up() {
+    let rig = &mut start();
+    let network = &unshared(rig);
+    let (made, _) = vm(rig, "blue", network);
+    let path = format!("ports/{}", made["id"].as_str().unwrap());
+    let edit = |rig: &mut Rig, port| {
+        rig.feed(0);
+        run(rig, write("blue", "PUT", &path, json!({"port": port}), None)).0
+    };
+    let pairs = |n: u8, count: u8| {
+        let pair = |it| json!({"ip_address": "10.0.0.2", "mac_address": format!("02:00:00:00:{n:02x}:{it:02x}")});
+        Vec::from_iter((0..count).map(pair))
+    };
+    crate::limits::report_size(rig, 6 << 20);
+    let has_room = |rig: &mut Rig, n| {
+        hear(rig, &OTHER);
+        edit(rig, json!({"allowed_address_pairs": pairs(n, 32)})) == 200
+    };
+    let edits = (0..200).take_while(|&n| has_room(rig, n)).count();
+    assert!((10..60).contains(&edits), "{edits}");
+    assert_eq!(edit(rig, json!({"allowed_address_pairs": pairs(200, 31)})), 503);
+    assert_eq!(run(rig, post("green", "network", json!({}))).0, 201);
+    assert_eq!(edit(rig, json!({"allowed_address_pairs": []})), 200);
+    hear(rig, &BOTH);
+    assert!(has_room(rig, 201));
+}
+
+#[test]
 fn a_mac_stays_with_its_project_until_its_host_has_the_release() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());

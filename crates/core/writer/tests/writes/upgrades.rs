@@ -1,6 +1,6 @@
 //! Which format the cloud is on, while agents come and go during an upgrade.
 
-use meshgate_model::{Format, Formats, Transaction};
+use meshgate_model::{Format, Formats, Host, HostRole, Transaction};
 use meshgate_wire::stream::Progress;
 use meshgate_writer::Work;
 use serde_json::json;
@@ -75,11 +75,36 @@ fn a_host_that_dies_after_the_upgrade_holds_nothing_back() {
 
 #[test]
 fn an_earlier_releases_host_that_is_down_throughout_is_taken_to_be_old() {
-    let mut rig = Rig::new("198.18.0.0/24");
-    forget_the_format(&mut rig);
-    report(&mut rig, 0, NEWEST, &AGENTS[1..], true);
-    assert_eq!(upgrade(&rig), Some((Format::THIRD, OLD_HOST)));
-    assert_eq!(use_feature(&mut rig), 201);
+    for (is_in_use, others, format, status) in [
+        (true, NEWEST, Format::THIRD, 201),
+        (false, Format::THIRD, Format::THIRD, 201),
+        (false, NEWEST, Format::SECOND, 409),
+    ] {
+        let mut rig = Rig::new("198.18.0.0/24");
+        if is_in_use {
+            use_feature(&mut rig);
+        }
+        forget_the_format(&mut rig);
+        report(&mut rig, 0, others, &AGENTS[1..], true);
+        rig.keep_up();
+        report(&mut rig, 0, NEWEST, &[], true);
+        assert_eq!(upgrade(&rig), Some((format, OLD_HOST)));
+        assert_eq!(use_feature(&mut rig), status);
+    }
+}
+
+/// An older API server enrols it after a rollback, and leaves the record alone.
+#[test]
+fn a_host_that_joins_during_an_upgrade_is_taken_to_be_old() {
+    let mut rig = without_the_old_host();
+    rig.keep_up();
+    let host = Host::new("late", ([127, 0, 0, 9], 9).into(), HostRole::Host);
+    rig.run(0, plain(Work::Enrol(vec![host])));
+    rig.servers[0] = rig.boot(0);
+    report(&mut rig, 0, NEWEST, &AGENTS, true);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (409, Some((Format::SECOND, "late"))));
+    report(&mut rig, 0, NEWEST, &["late"], true);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
 }
 
 #[test]

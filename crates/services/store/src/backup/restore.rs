@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use meshgate_model::{Epoch, Format, Snapshot, restore::knows_fleet};
 use meshgate_telemetry::tell;
-use meshgate_writer::{FleetChanges, View};
+use meshgate_writer::{FleetChanges, View, keep_upgrade};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
@@ -79,11 +79,12 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     ensure!(args.fleet.is_some() || snapshot.revision <= old.revision, fleet::NEEDED);
     // A restore is the way out of a store that cannot be read.
     let live = store.snapshot().await.ok().filter(|it| knows_fleet(&snapshot.tenants, &it.tenants));
-    if let Some(live) =
-        live.and_then(|it| View::of(&it).ok()).filter(|_| !old.is_blank() && old.closure.is_none())
+    if let Some(live) = live.filter(|_| !old.is_blank() && old.closure.is_none())
+        && let Ok(view) = View::of(&live)
     {
-        require_no_upgrade(&live)?;
-        live.annotate(&mut snapshot);
+        require_no_upgrade(&view)?;
+        view.annotate(&mut snapshot);
+        keep_upgrade(&live, &mut snapshot);
     }
     let claim = Claim::new(client);
     let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, old).await?;

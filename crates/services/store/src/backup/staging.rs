@@ -217,13 +217,18 @@ async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
     let deadline = Instant::now() + ROOM_TIMEOUT;
     let mut has_asked = false;
     loop {
+        let is_late = Instant::now() >= deadline;
         let needed = match claim.client.router.status() {
             Some(it) => {
                 let is_watched = it.used_bytes * super::WATCHED_FROM_ONE_IN > it.quota_bytes;
                 // etcd leaves its pages partly empty, and tenants go on writing.
                 let slack = if is_watched { bytes as u64 / 2 + it.quota_bytes / 20 } else { 0 };
                 let needed = it.used_bytes + bytes as u64 + slack;
-                if needed <= it.quota_bytes || it.quota_bytes == 0 {
+                // The old epoch then leaves a tombstone for each key, and releases for its ports. That is
+                // only an estimate, so it stops no restore that gets no room.
+                let may_ask = it.lasting_quota_bytes > 0 && !is_late;
+                let wanted = needed.max(if may_ask { it.used_bytes * 5 / 2 } else { 0 });
+                if wanted <= it.quota_bytes || it.quota_bytes == 0 {
                     return Ok(());
                 }
                 if is_watched && !std::mem::replace(&mut has_asked, true) {
@@ -236,7 +241,7 @@ async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
             None => return Ok(()),
         };
         ensure!(
-            Instant::now() < deadline,
+            !is_late,
             "the store has no room for a second epoch; restart its members with --quota-mib above {}",
             (needed.context("the store has no leader")? >> 20) + 1
         );

@@ -117,6 +117,9 @@ pub(crate) struct Status {
     /// Zero before etcd 3.6.
     #[prost(uint64, tag = "12")]
     pub quota_bytes: u64,
+    /// The operator's, which the supervisor may exceed for a while. Zero unless `etcd/quota.go` has added it.
+    #[prost(uint64, tag = "1000")]
+    pub lasting_quota_bytes: u64,
 }
 
 impl Status {

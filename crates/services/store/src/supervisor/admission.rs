@@ -8,7 +8,7 @@ use super::advice;
 use super::decision::{Decision, Situation, Stage, decide, founding_token};
 use super::peers::gather;
 use super::process::Launch;
-use super::rejoin::{find_majority, may_resume, replace, resume};
+use super::rejoin::{check_room, find_majority, may_resume, replace, resume};
 use super::state::{ForceStart, Supervisor};
 
 /// Polls start quick, so that all founders start before two of them elect a leader.
@@ -78,6 +78,18 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         }
         let interval = (began.elapsed() / 20).clamp(FIRST_POLL_INTERVAL, MAX_POLL_INTERVAL);
         sleep(interval.mul_f32(rand::random_range(0.5..1.5))).await;
+    }
+}
+
+/// Whether anything can come of giving up a disk on which etcd keeps exiting. If not, that would only lose its proof.
+pub(super) async fn can_do_without(supervisor: &Supervisor) -> bool {
+    let reports = gather(supervisor).await;
+    match find_majority(supervisor, &reports).await {
+        Some(majority) => check_room(supervisor, &majority).await.is_ok(),
+        None => {
+            reports.iter().all(Option::is_some)
+                && reports.iter().flatten().any(|it| it.stage == Stage::Waiting)
+        }
     }
 }
 

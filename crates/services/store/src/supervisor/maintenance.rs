@@ -72,7 +72,7 @@ impl Maintenance<'_> {
         let free_bytes = self.supervisor.data.lock().free_bytes()?;
         self.supervisor.metrics.disk_free_bytes.set(free_bytes.cast_signed());
         let quota = self.supervisor.quota_bytes();
-        let is_half_full = status.used_bytes > quota / 2;
+        let is_half_full = status.used_bytes > self.supervisor.config.quota_bytes() / 2;
         let keep = if is_half_full { KEEP_HISTORY_WHEN_HALF_FULL } else { KEEP_HISTORY };
         let aged = self.note(status.header.revision, keep);
         self.least_used_bytes = self.least_used_bytes.min(status.used_bytes);

@@ -54,10 +54,11 @@ use self::process::Launch;
 use self::state::{ForceStart, Supervisor};
 use self::wal::Mark;
 
-/// This many short runs in a row make the disk count as unverified.
+/// This many short runs in a row make the disk count as unverified, if the store can do without it.
 const MAX_SHORT_RUNS: u32 = 2;
 const SHORT_RUN: Duration = Duration::from_secs(30);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough for another member's new etcd to start and ask for its identity.
 const STAND_BACK_FOR: Duration = Duration::from_secs(4);
 
@@ -146,8 +147,11 @@ impl EtcdRunner {
             let end = self.run_etcd(&launch).await?;
             let was_short = end == End::GaveUp && started_at.elapsed() < SHORT_RUN;
             short_runs = if was_short { short_runs + 1 } else { 0 };
-            failing = short_runs >= MAX_SHORT_RUNS || matches!(end, End::Useless(_));
+            let keeps_exiting = short_runs >= MAX_SHORT_RUNS;
+            failing = matches!(end, End::Useless(_))
+                || keeps_exiting && admission::can_do_without(&self.supervisor).await;
             match end {
+                _ if keeps_exiting && !failing => sleep(RETRY_PAUSE).await,
                 End::Checked => check::let_others_stop(&self.supervisor).await,
                 End::StandBack => sleep(STAND_BACK_FOR).await,
                 _ => sleep(RESTART_PAUSE).await,

@@ -91,12 +91,16 @@ pub(super) struct Supervisor {
     pub health: Health,
     said: Mutex<Option<String>>,
     raised_quota: OnceLock<u64>,
+    /// Above the database's file, which etcd compares with its quota. A new epoch leaves that large and half empty.
+    first_quota: u64,
 }
 
 impl Supervisor {
     pub fn new(config: Config, data: DataDir, stage: Stage) -> Self {
         let link = |member: &Member| Link::new(member.address, &config.credentials);
+        let file = std::fs::metadata(data.files.database()).map_or(0, |it| it.len());
         Self {
+            first_quota: config.quota_bytes().max(file + file / 8),
             links: config.args.members.iter().map(link).collect(),
             config,
             files: data.files.clone(),
@@ -120,7 +124,7 @@ impl Supervisor {
 
     /// The quota that etcd is started with.
     pub fn quota_bytes(&self) -> u64 {
-        self.raised_quota.get().copied().unwrap_or(self.config.quota_bytes())
+        self.first_quota.max(self.raised_quota.get().copied().unwrap_or(0))
     }
 
     /// Only once, so that whatever ignores the API servers' limits cannot go on to fill the disk.
