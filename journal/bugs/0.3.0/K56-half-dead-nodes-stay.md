@@ -3,7 +3,7 @@
 - **Found by:** [an earlier look](../../half-dead.md#looked-at-and-left).
 - **How it showed:** through a gateway that lost only large frames, handshakes passed and transfers hung. A host's proxy sent every request for metadata to one slow API server.
 - **Cause:** all of a gateway's probes were small. A proxy preferred whichever server had answered last, however late.
-- **Fix:** every fourth probe to the panel is as long as a full frame. Such a gateway then loses a quarter, and gives way to one that does not. After an answer that took 0.3 s, a proxy prefers the next server.
+- **Fix:** every fourth probe to the panel is as long as a full frame. Such a gateway then loses a quarter, and gives way to one that does not. After an answer that took 0.3 s, a proxy prefers a server that [may be quicker](CE2-slow-nova-beside-a-dead-server.md).
 - **Test:** `a_gateway_that_loses_only_large_frames_draws_no_traffic`, `a_server_that_has_answered_slowly_is_left`, and the case K56.
 - **Cost:** about 30 kB a second each way for each gateway, by calculation. If the whole underlay loses full frames, all gateways lose a quarter, and one that loses more is no longer told apart. While Nova is slow, a proxy connects to every API server.
 - **Rejected:** only large probes. A probe counts as lost once a later one is back, so their loss would look like dead hosts. A new variant of the probe's message (43a9ee17): that type is closed.

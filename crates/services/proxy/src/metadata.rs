@@ -32,7 +32,7 @@ const MAX_HEAD_BYTES: usize = 8 << 10;
 const SILENCE_TIME: Duration = Duration::from_secs(2);
 const PING_PAUSE: Duration = Duration::from_millis(500);
 
-/// After a slower answer the next server is preferred. If Nova is to blame, that costs only a connection.
+/// After a slower answer, a server that may be quicker is preferred.
 const SLOW_TIME: Duration = Duration::from_millis(300);
 
 /// A host whose guests have all booted keeps no connection.
@@ -189,12 +189,19 @@ async fn answer<'a, T, F: Future<Output = Outcome>>(
         let mut refusal = None;
         for (number, server) in servers.in_order() {
             let began = Instant::now();
-            match ask(server).await {
+            let outcome = ask(server).await;
+            let is_answer = matches!(outcome, Outcome::Answer(_));
+            let took = if is_answer { began.elapsed() } else { Duration::MAX };
+            servers.note(number, took);
+            match outcome {
                 Outcome::Answer(reply) => {
                     let has_failed = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT]
                         .contains(&reply.status());
-                    servers
-                        .prefer(number + usize::from(has_failed || began.elapsed() >= SLOW_TIME));
+                    servers.prefer(match took {
+                        _ if has_failed => number + 1,
+                        _ if took >= SLOW_TIME => servers.quicker_than(number, took),
+                        _ => number,
+                    });
                     return reply;
                 }
                 Outcome::Refusal(reply) => refusal = Some(reply),
@@ -238,6 +245,18 @@ mod tests {
         for status in [202, 200] {
             assert_eq!(answer(&servers, &Method::GET, &ask).await.status(), status);
         }
+    }
+
+    #[tokio::test]
+    async fn a_slow_server_is_not_left_for_one_that_has_just_been_silent() {
+        let servers = Servers::new(vec![false, true]);
+        let ask = async |&is_alive: &bool| {
+            sleep(SLOW_TIME).await;
+            if is_alive { Outcome::Answer(reply(StatusCode::OK, "")) } else { Outcome::Nothing }
+        };
+        servers.prefer(0);
+        answer(&servers, &Method::GET, &ask).await;
+        assert_eq!(servers.in_order()[0].0, 1);
     }
 
     #[tokio::test]
