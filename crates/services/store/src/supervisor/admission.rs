@@ -8,7 +8,7 @@ use super::advice;
 use super::decision::{Decision, Situation, Stage, decide, founding_token};
 use super::peers::gather;
 use super::process::Launch;
-use super::rejoin::{check_room, find_majority, may_resume, replace, resume};
+use super::rejoin::{SEGMENT_BYTES, check_room, find_majority, may_resume, replace, resume};
 use super::state::{ForceStart, Supervisor};
 
 /// Polls start quick, so that all founders start before two of them elect a leader.
@@ -85,7 +85,11 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
 pub(super) async fn can_do_without(supervisor: &Supervisor) -> bool {
     let reports = gather(supervisor).await;
     match find_majority(supervisor, &reports).await {
-        Some(majority) => check_room(supervisor, &majority).await.is_ok(),
+        Some(majority) => {
+            // Whatever has filled the file system would also take the room of the deleted files.
+            let is_full = supervisor.data.lock().free_bytes().is_ok_and(|it| it < SEGMENT_BYTES);
+            !is_full && check_room(supervisor, &majority).await.is_ok()
+        }
         None => {
             reports.iter().all(Option::is_some)
                 && reports.iter().flatten().any(|it| it.stage == Stage::Waiting)

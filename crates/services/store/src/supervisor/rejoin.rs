@@ -27,7 +27,7 @@ use crate::etcd::{Call, Connection};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd allocates this much log at once.
-const SEGMENT_BYTES: u64 = 64 << 20;
+pub(super) const SEGMENT_BYTES: u64 = 64 << 20;
 
 /// Names the member that is being replaced. Five members could otherwise lose two votes at once,
 /// and their majority would no longer be the three that the supervisors' decisions count on.
