@@ -21,8 +21,10 @@ const (
 	// So many from one address do not single it out.
 	allowance = 16
 	// So many addresses that have shown a certificate are remembered. Later ones count as strangers'.
-	maxKnown   = 4096
-	errorPause = 100 * time.Millisecond
+	maxKnown = 4096
+	// For each port, and fewer if descriptors are scarce.
+	maxBacklogs = 16
+	errorPause  = 100 * time.Millisecond
 )
 
 // A listener that holds only so many connections which have yet to show a certificate.
@@ -52,7 +54,12 @@ func listen(address string, readTimeout, writeTimeout time.Duration) (*lobby, er
 		return nil, err
 	}
 	config := net.ListenConfig{KeepAlive: 30 * time.Second}
+	// Its sockets take no program that chooses among them.
+	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err == nil {
+		listener, err = spread(listener, config, int(min(maxBacklogs, 1+files.Cur/128)))
+	}
 	return &lobby{
 		// Those with a certificate must leave descriptors for the disk and the other port too.
 		Listener:    transport.LimitListener(listener, int(files.Cur/2)),

@@ -280,6 +280,5 @@ async fn one_address_cannot_fill_etcds_backlog_for_all() {
     members.signal(0, Signal::STOP);
     let is_full = async || !connects(3).await && !connects(3).await && !connects(3).await;
     while !is_full().await {}
-    let is_let_in = connects(2).await;
-    expect_failure("many-addresses-flood-a-listener", || assert!(is_let_in));
+    assert!(connects(2).await);
 }
