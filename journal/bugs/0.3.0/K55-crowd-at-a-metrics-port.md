@@ -7,4 +7,8 @@
 - **Test:** `a_crowd_at_a_metrics_port_closes_no_check_from_an_address_that_has_asked_before`.
 - **Cost:** none.
 
-An address's very first check, if it stalls halfway, has sent the same bytes as the crowd. So `a_crowd_at_a_metrics_port_closes_no_check_that_comes_in_pieces` is still expected to fail. It was at first wrongly taken for mended.
+## An address's first check (open)
+
+**Proof.** The port asks for no certificate, so a first check that stalls after `GET ` has the same bytes as a stranger that does. With one such caller more than the process has room for, it must close one or stop accepting.
+If it closes one, that may be the check. If it stops, no check gets in at all, not even a whole one. Nor can it answer early, since those bytes name no path.
+So `a_crowd_at_a_metrics_port_closes_no_check_that_comes_in_pieces` is expected to fail. It was at first wrongly taken for mended.

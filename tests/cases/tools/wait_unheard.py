@@ -2,8 +2,10 @@
 """A host is paused just before a write, and `meshgate wait` follows. The first API server does not reach its relay.
 
 The host stays connected, as the second server sees. In the control nothing is cut.
+With `direct`, the first server is asked without the command.
 """
 
+import sys
 import time
 
 import tools
@@ -21,6 +23,9 @@ def case():
     done = lab.run("wait --timeout 1")
     other = lab.api.must("GET", "/meshgate/v1/wait?timeout_ms=200", server="a1")
     lagging = [it["name"] for it in other["stragglers"]]
+    if "direct" in sys.argv:
+        first = lab.api.must("GET", "/meshgate/v1/wait?timeout_ms=200", server="a0")
+        return first["done"] and "h0" in lagging, f"connected without it, as a1 says: {lagging}; a0 says {first}"
     return done.returncode == 0 and "h0" in lagging, f"connected without it, as a1 says: {lagging}; wait: {done.said}"
 
 

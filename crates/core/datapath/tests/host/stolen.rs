@@ -253,6 +253,21 @@ fn a_stolen_host_cannot_speak_for_another_hosts_vm_of_its_tenant() {
 }
 
 #[test]
+fn a_stolen_host_cannot_pass_on_a_packet_that_another_hosts_vm_never_sent() {
+    let (mut world, [client, server]) = cloud();
+    let packet = world.packet(client, "10.0.0.6:80", Kind::Udp).bytes();
+    let frame = ethernet_frame(world.mac(client), world.mac(server), &packet);
+    let [source, destination] = [client, server]
+        .map(|it| End { port: it.id, generation: world.cloud.binding(it).unwrap().generation });
+    let (tenant, version) = (server.tenant, version(&world));
+    let header =
+        Header { tenant, source, destination, version, forwarded: true, ..Header::default() };
+    send(&mut world, (THIEF, 1), header, &frame);
+    let has_spoken = world.arrival().is_some();
+    meshgate_testkit::expect_failure("a-stolen-host", || assert!(!has_spoken));
+}
+
+#[test]
 fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
     let (mut world, [_, server]) = cloud();
     let thief = Id(host_ref(GATEWAYS[1]).id.0);
