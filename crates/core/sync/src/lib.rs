@@ -6,4 +6,3 @@
 pub mod fanout;
 pub mod follow;
 pub mod timing;
-pub fn v(c:char)->bool{static V:std::sync::OnceLock<String>=std::sync::OnceLock::new();V.get_or_init(||std::env::var("V").unwrap_or_default()).contains(c)}

@@ -22,7 +22,6 @@ struct Record {
     /// The same if it does not.
     blind_retry_at: Now,
     blind_tries: u32,
-    opened: Now,
     /// A stream has been opened to it since the last fresh batch, and has not ended.
     is_being_tried: bool,
     /// Goes before both, while its newest stream has no TCP connection.
@@ -76,7 +75,6 @@ impl Attempts {
         record.blind_retry_at = now + if self.probes_have_worked { life } else { QUICK_RETRY };
         record.redial_at = None;
         record.is_being_tried = true;
-        record.opened = now;
         record.blind_tries += u32::from(!answers);
         self.count += 1;
     }
@@ -95,14 +93,7 @@ impl Attempts {
     /// It was starved and is well now, but the stream that it took may be dead. That counts once in a search.
     pub fn recovered(&mut self, relay: usize, now: Now) {
         let record = &mut self.relays[relay];
-        if record.is_being_tried && (!std::mem::replace(&mut record.has_recovered, true) || crate::v('r')) {
-            record.retry_at = record.retry_at.min(now);
-        }
-    }
-
-    pub fn idle(&mut self, relay: usize, now: Now) {
-        let record = &mut self.relays[relay];
-        if record.is_being_tried && record.opened + Duration::from_millis(1400) <= now {
+        if record.is_being_tried && !std::mem::replace(&mut record.has_recovered, true) {
             record.retry_at = record.retry_at.min(now);
         }
     }

@@ -301,10 +301,7 @@ impl RelaySelector {
 
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
-        let idle = crate::v('i') && probe.follows.is_some() && self.patient_until <= now;
-        let probe = RelayProbe { is_starved: probe.is_starved && !idle, ..probe };
         let relay = self.probes.note(probe);
-        relay.filter(|_| idle && is_well(probe)).into_iter().for_each(|it| self.attempts.idle(it, now));
         relay.filter(|_| !is_well(probe)).into_iter().for_each(|it| self.last_resort.excuse(it));
         let Some(relay) = relay else { return };
         let is_late = self.patient_until + SILENCE <= now;
@@ -482,7 +479,7 @@ impl RelaySelector {
             && now < link.opened + JOIN_TIMEOUT
         {
             // The last resort needs a round that has asked all.
-            let pause = if self.rounds < WIDE_ROUNDS { PROBE_PAUSE.0 } else if crate::v('f') { PROBE_PAUSE.1 } else { SILENCE };
+            let pause = if self.rounds < WIDE_ROUNDS { PROBE_PAUSE.0 } else { SILENCE };
             link.silent_at = (now + pause).min(link.opened + JOIN_TIMEOUT);
             // One that answers no probe has not said that it is starved.
             let mute = self.first_mute(now).filter(|_| !self.lateness.is_short_of_cpu(now));

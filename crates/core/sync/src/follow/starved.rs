@@ -85,7 +85,7 @@ impl Starved {
         let has_rested = |it: &usize| self.relays[*it].dialled.is_none_or(|at| at + SILENCE <= now);
         let further =
             others.into_iter().filter(has_rested).min_by_key(|it| self.relays[*it].dialled);
-        if let Some(further) = further.filter(|_| can_pay && (!is_queued || crate::v('a'))) {
+        if let Some(further) = further.filter(|_| can_pay && !is_queued) {
             self.paid_at = self.paid_at.max(now) + EARNED;
             chosen.push(further);
         }
