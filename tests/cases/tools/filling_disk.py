@@ -7,6 +7,7 @@ In the control the other member dies first.
 import time
 
 import tools
+
 from cloud import Cloud
 from linux import now, sh, spawn, wait_for
 

@@ -4,8 +4,8 @@
 //! If the store cannot say what was erased, every host is [waited for](crate::View::has_forgotten_ports) instead.
 
 use meshgate_model::{
-    DecodeError, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId, Transaction,
-    Version,
+    DecodeError, Format, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId,
+    Transaction, Version,
 };
 use meshgate_neutron::{
     Tenant,
@@ -14,6 +14,7 @@ use meshgate_neutron::{
 
 use crate::{
     Settings, StoreCache, View,
+    follow::upgrades::Upgrade,
     global::GlobalKey,
     releases::{self, Held, Release, ReleaseKey, Releases},
 };
@@ -84,6 +85,14 @@ pub fn keep_upgrade(live: &Snapshot, backup: &mut Snapshot) {
     if let Some(record) = live.globals.iter().find(|it| it.0 == name) {
         backup.globals.retain(|it| it.0 != name);
         backup.globals.insert(backup.globals.partition_point(|it| it.0 < name), record.clone());
+    }
+}
+
+/// For an epoch that takes its agents from a fleet file. Release 0.2.0 wrote no such file.
+pub fn rule_out_second_format(begun: &mut Snapshot) {
+    let (name, record) = GlobalKey::Upgrade.holding(Some(&Upgrade::at_least(Format::THIRD)));
+    if let Err(at) = begun.globals.binary_search_by(|it| it.0.cmp(&name)) {
+        begun.globals.insert(at, (name, record.unwrap_or_default()));
     }
 }
 

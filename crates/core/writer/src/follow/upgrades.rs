@@ -45,6 +45,11 @@ impl Default for Upgrade {
 }
 
 impl Upgrade {
+    /// That of a cloud whose agents are only known to support `format`.
+    pub fn at_least(format: Format) -> Self {
+        Self { to: format, ..Self::default() }
+    }
+
     fn format_of(&self, agent: HostId) -> Format {
         let is_later = self.last.is_some_and(|it| it < agent.serial());
         if is_later || self.awaited.binary_search(&agent).is_ok() { self.from } else { self.to }
@@ -119,8 +124,7 @@ impl Upgrades {
                 let look = || view.tenants().any(uses_third_format);
                 let is_third = self.seen.values().any(|&it| it == Format::THIRD)
                     || *self.uses_third_format.get_or_insert_with(look);
-                let to = if is_third { Format::THIRD } else { Format::SECOND };
-                Upgrade { to, ..Upgrade::default() }
+                Upgrade::at_least(if is_third { Format::THIRD } else { Format::SECOND })
             });
             let mut current = Upgrade::default();
             self.names.clear();

@@ -421,6 +421,8 @@ fn a_restored_port_is_not_bound_while_a_host_delivers_its_address_to_another_pro
     let bind =
         || write("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}), None);
     assert_eq!(run(rig, bind()).0, 409);
+    let balancer = json!({"loadbalancer": {"vip_port_id": made["id"]}});
+    assert_eq!(run(rig, write("red", "POST", "lbaas/loadbalancers", balancer, None)).0, 409);
     hear(rig, &BOTH);
     assert_eq!(run(rig, bind()).0, 200);
 }

@@ -148,10 +148,13 @@ impl EtcdRunner {
             let was_short = end == End::GaveUp && started_at.elapsed() < SHORT_RUN;
             short_runs = if was_short { short_runs + 1 } else { 0 };
             let keeps_exiting = short_runs >= MAX_SHORT_RUNS;
+            if keeps_exiting {
+                // First, since a starting etcd frees some of its log's room for a moment.
+                sleep(RETRY_PAUSE).await;
+            }
             failing = matches!(end, End::Useless(_))
                 || keeps_exiting && admission::can_do_without(&self.supervisor).await;
             match end {
-                _ if keeps_exiting && !failing => sleep(RETRY_PAUSE).await,
                 End::Checked => check::let_others_stop(&self.supervisor).await,
                 End::StandBack => sleep(STAND_BACK_FOR).await,
                 _ => sleep(RESTART_PAUSE).await,

@@ -6,7 +6,7 @@ mod dhcp;
 mod external;
 mod guests;
 mod placement;
-mod reserved;
+pub mod reserved;
 pub mod security;
 pub mod subports;
 

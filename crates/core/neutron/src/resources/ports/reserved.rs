@@ -93,8 +93,8 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     Ok(())
 }
 
-/// A restore can bring back a port whose address another project has had since. It gets no new VM meanwhile.
-pub(super) fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
+/// A restore can bring back a port whose address another project has had since. It gets no new VM or load balancer meanwhile.
+pub fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
     let meshgate_model::Port { network, mac, fixed_ips, binding, .. } = &port.object;
     let project = port.object.project().guest().unwrap_or(edit.id());
     let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
