@@ -9,5 +9,7 @@ has lost both copies of its note, the store, the device and every folder are the
 
 - Taking a binding that is 10 minutes older than the device for a leftover. That compares two machines' times of day, so one wrong clock would cause the wrong plug. A failed start can be repeated, and a VM that was moved into the dark has lost its connections.
 - Asking Nova for the server's task. The answer can be out of date when the event arrives, and the account would need further rights.
+- A third copy of the note in the store, which a server saves once a host lists the device after the move was prepared. That would be safe, and would cover an agent that loses both copies beside a running VM, for two more writes in each move.
+  It does nothing if the agent was down for both the move and the start, where the proof above stands. It was not attempted.
 
 **Test.** `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too`, which is expected to fail.

@@ -96,6 +96,7 @@ def put_back():
     if not wait_for(lambda: status() == "ACTIVE" and guest.pings(SERVER) == 5, 40):
         raise Incomplete("the switch-over did not work")
 
+    down = world.cloud.kill("h0") if "agent_down" in sys.argv else None
     if not rig.CONTROL:
         libvirt.restart()
     time.sleep(3)
@@ -106,7 +107,7 @@ def put_back():
     sh(f"ip neigh replace 192.168.0.20 lladdr {port['mac_address']} dev eth0; ping -c 5 -i 0.2 -W 1 192.168.0.20", "old", check=False)
     leaked = echoes() - before
     print(f"{leaked} of 5 pings from the old network reached the guest, whose group admits none", flush=True)
-    world.cloud.kill("h0").end()
+    (down or world.cloud.kill("h0")).end()
     works = wait_for(lambda: guest.pings(SERVER) == 5, 30)
     return leaked >= 3 or not works, f"after the agent's restart the guest {'reaches' if works else 'does not reach, for 30 s,'} the outside; its port is {status()}; in the old bridge: {is_bridged()}"
 
