@@ -1,9 +1,20 @@
-# R1: gaps in moving in (open)
+# R1: switched VMs and those on Neutron did not reach each other
 
-**Found by** an outside test of the connectors. [The known issues](../../../docs/known-issues.md#gaps-in-moving-in) say how it shows.
+**Found by** an outside test of the connectors.
 
-**Cause,** by reading. A gateway turns every packet for the public range round, and drops every packet from it, whether that address has been switched or not.
+**How it showed.** Halfway through a switch-over, neither reached the other's floating IP.
 
-**Fix.** None was attempted. Gateways would have to know which addresses are still Neutron's, and nothing in the store records a switch-over. Passing every address without a running VM would let the outside forge it.
+**Cause.** A gateway turned every packet for the public range round, and dropped every packet from it, whether that address had been switched or not. Nothing recorded a switch-over.
 
-**Test.** The case R1, which is expected to fail.
+**Fix.** The import marks each router behind which Neutron runs a VM, and gateways take its addresses for the outside's. The API servers take the mark away once one of its VMs is active here, for good.
+
+**A failed attempt** (7175e5b4) did only that, and the case still failed. The gateway's machine routes the whole pool into the TUN device, so those packets came straight back. Now a rule sends what comes from that device to the next hop (`net/way_out.rs`).
+A route for each address would have made a loop with the border router whenever it was stale.
+
+**Weighed.** Marking every imported router, or passing every address without a running VM. The outside could then forge the addresses of an idle project for ever.
+
+**Test.** The case R1, and `a_router_is_neutrons_only_until_its_first_vm_is_active`.
+
+**Cost.** While a router is marked, the outside can forge its addresses, as it could under Neutron. If all its VMs stop between the last import and their switch-over, that lasts until one starts, or until the next import.
+
+**Left.** Addresses that are not a router's or a floating IP's are not covered: those of ports on the public network itself, and routed IPv6.
