@@ -27,7 +27,7 @@ use super::{
     lingering::{self, Ending},
 };
 
-/// `eras` has those of an assignment's start and end, unless both are the first.
+/// `eras` has those of an assignment's start and end, unless both are the first. Triggers fill it, also during a rollback.
 /// A port is in `deleted_ports` from when it is first seen, without an end, since this server may miss its deletion.
 /// `imported_ports` has the id that clients know, by the one that hosts do.
 const SCHEMA: &str = "
@@ -35,6 +35,10 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_prefix ON assignments (prefix, since);
     CREATE INDEX IF NOT EXISTS by_end ON assignments (until, holder);
     CREATE TABLE IF NOT EXISTS eras (assignment INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TRIGGER IF NOT EXISTS first_era AFTER INSERT ON assignments
+        BEGIN INSERT OR REPLACE INTO eras SELECT new.rowid, number, number FROM era WHERE number > 0; END;
+    CREATE TRIGGER IF NOT EXISTS last_era AFTER UPDATE OF until ON assignments
+        BEGIN INSERT INTO eras SELECT new.rowid, 0, number FROM era WHERE number > 0 ON CONFLICT DO UPDATE SET last = excluded.last; END;
     CREATE TRIGGER IF NOT EXISTS forget_eras AFTER DELETE ON assignments
         BEGIN DELETE FROM eras WHERE assignment = old.rowid; END;
     CREATE TABLE IF NOT EXISTS deleted_ports (port TEXT PRIMARY KEY, project TEXT, until INTEGER);
@@ -213,20 +217,12 @@ fn set(
             let mut begin =
                 db.prepare_cached("INSERT INTO assignments VALUES (?, ?, ?, ?, NULL)")?;
             coverage::note_change(db, at)?;
-            let row = begin.insert((it.prefix.to_string(), &holder, json, at))?;
-            db.prepare_cached(
-                "INSERT OR REPLACE INTO eras SELECT ?, number, number FROM era WHERE number > 0",
-            )?
-            .execute([row])?;
+            begin.execute((it.prefix.to_string(), &holder, json, at))?;
         }
     }
     for row in open.into_values() {
         db.prepare_cached("UPDATE assignments SET until = ? WHERE rowid = ?")?
             .execute((at, row))?;
-        db.prepare_cached(
-            "INSERT INTO eras SELECT ?, 0, number FROM era WHERE number > 0 ON CONFLICT DO UPDATE SET last = excluded.last",
-        )?
-        .execute([row])?;
         coverage::note_change(db, at)?;
         lingering::begin(db, row, ending)?;
     }
