@@ -16,3 +16,4 @@ The first set's p99 was lost to a faulty print-out. In the second set's first pa
 - The second set dropped no packet as `lacks_change`. The check of a stale receiver was not measured by itself.
 
 One run of dac066d1, on another such machine, passed with a p99 of 40 ms, a first try of 100%, and 816 µs for a connection.
+One of 36fdad74, which has the claims for balanced UDP, passed with a p99 of 51 ms.

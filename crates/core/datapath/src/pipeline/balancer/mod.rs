@@ -17,9 +17,14 @@ pub use member::{SOURCE_PORTS, SPARE_PORTS};
 use meshgate_model::{Balancer, Id, Mac, Member};
 use meshgate_wire::packet::{Ethernet, PacketMeta, Transport, protocol};
 
-use super::{CtState, Plan, Rejection, View, conntrack::Packet, route};
+use super::{
+    CtState, Plan, Rejection, View,
+    conntrack::{Packet, Peer},
+    route,
+};
 use crate::{
     DropReason,
+    balancer::Service,
     conntrack::{Flow, Found, NatKind, Side},
     tables::{Destination, PortEntry, RoutePath, Start},
 };
@@ -54,11 +59,17 @@ pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason
     let Some(balancers) = view.tenant.balancers.as_ref().filter(|_| may_lack) else {
         return Ok(());
     };
+    let may_be_client = |Service { balancer, listener, .. }| {
+        let mut alike = balancer.addresses().filter(|it| it.is_ipv4() == key.source.is_ipv4());
+        balancer.keeps_source
+            && listener.protocol == key.protocol
+            && listener.allows(key.destination)
+            && (flow.peer != Peer::OUTSIDE.id
+                || alike.any(|it| view.tenant.way_to_balancer(balancer, it).is_some()))
+    };
     let is_served = |member: &Member| {
         (member.address, member.protocol_port) == (key.source, key.source_port)
-            && balancers
-                .listeners_of(member.pool)
-                .any(|it| it.balancer.keeps_source && it.listener.protocol == key.protocol)
+            && balancers.listeners_of(member.pool).any(may_be_client)
     };
     let members = || balancers.members_of(view.id).into_iter();
     match key.protocol == protocol::UDP

@@ -29,3 +29,22 @@ fn a_stream_whose_flow_is_lost_leaves_by_no_other_address_and_goes_on_once_its_c
         assert!(site.world.connect(member, SERVER, UDP).is_some(), "another socket");
     }
 }
+
+#[test]
+fn its_socket_may_call_the_outside_if_no_client_can_be_there() {
+    let mut site = Site::new(true, 1);
+    let member = site.members[0].1;
+    site.edit(site.balancer, |it| {
+        if let Object::Balancer(it) = it {
+            it.floating = None;
+        }
+    });
+    let stream = site.world.connect(site.client, VIP, UDP).unwrap();
+    site.world.restart(0, Disk::Empty);
+    site.world.send_rarp(member);
+    site.wait(2_000);
+    assert!(site.world.connect(member, SERVER, UDP).is_some(), "another socket");
+    let call =
+        Packet { from: stream.response.from, ..site.world.packet(member, SERVER, Kind::Udp) };
+    assert!(site.world.send(member, &call).is_some());
+}
