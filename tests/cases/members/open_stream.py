@@ -12,7 +12,6 @@ import socket
 import sys
 
 from kit import Flow, Lab, need, rig, settle, talk
-
 from linux import sniffer
 
 
