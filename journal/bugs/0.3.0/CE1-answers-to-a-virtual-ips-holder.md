@@ -11,3 +11,5 @@
 **A first try** gave them all the name of the port that had lost the address. A gateway that met an old move in its config log then took the present VM's flows for that port's, and 10 of the simulator's fixed seeds lost a connection.
 
 **Tests.** `the_next_vm_of_a_virtual_ips_floating_ip_gets_no_answer_to_the_holder`, and the case CE1.
+
+**The same test then found** that a load balancer which got the address was given those answers too: gateways balanced a packet before they looked for orphans. Now they look first. The test is the case CE1b.

@@ -3,7 +3,7 @@
 
 virtual:     a floating IP goes from a virtual IP's port to another VM, while a server answers the holder.
              In the control it was on that VM's own port.
-deleted:     the same, but the VM's own port had it, and is deleted. In the control that port stays.
+balancer:    it goes from a VM's own port to a balancer that listens on that call's port. In the control, to another VM.
 two_servers: a VM behind source NAT sends fragmented UDP without checksums to two servers, and one fragment is lost outside.
              In the control it sends to one.
 """
@@ -14,13 +14,14 @@ import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "stale"))
-from lab import ARGUMENTS, CALLER, SERVER, Incomplete, Lab, bound, main, passing, require, rig, sh, waiting
+from lab import CALLER, SERVER, Incomplete, Lab, bound, main, passing, require, rig, sh, waiting
+from lb import Balancer
 
 VIP = "192.168.0.100"
 
 
-def answers(is_virtual, is_deleted):
-    lab = Lab(hosts=2, gateways=2 if "two" in ARGUMENTS else 1)
+def answers(is_virtual, is_balanced):
+    lab = Lab(hosts=2, gateways=1)
     old, new = lab.vm(0, 10, "h0", pairs=[VIP]), lab.vm(1, 20, "h1")
     port, source = old.port, old.ip
     if is_virtual:
@@ -28,13 +29,19 @@ def answers(is_virtual, is_deleted):
         sh(f"ip addr add {VIP}/32 dev eth0; arping -U -c 1 -I eth0 {VIP}", old.ns)
     made = lab.api.create("red", "floatingip", floating_network_id=lab.guests.public, port_id=port)
     lab.settle()
-    server, caller, stranger = bound(lab.guests.outside, SERVER, 5000), bound(old, source, 40000), bound(new, new.ip, 40000)
+    server, caller, stranger = (
+        bound(lab.guests.outside, SERVER, 5000),
+        bound(old, source, 40000),
+        bound(new, new.ip, 40000),
+    )
     to = (made["floating_ip_address"], 40000)
     require(caller, server), require(server, caller, to=to)
-    if is_deleted:
-        lab.delete("port", old.port)
-        time.sleep(1)
-    lab.edit("floatingip", made["id"], port_id=new.port)
+    port = new.port
+    if is_balanced:
+        balancer = Balancer(lab, "red", lab.networks[1], floating=False)
+        balancer.serve(40000, [new.ip], 40000, "UDP")
+        port = balancer.made["vip_port_id"]
+    lab.edit("floatingip", made["id"], port_id=port)
     lab.settle()
     time.sleep(1)
     require(bound(lab.guests.outside, CALLER), stranger, to=to)
@@ -61,7 +68,10 @@ def two_servers():
     if not rig.CONTROL and len(send(second, b"x", 4096)) < 500:
         raise Incomplete("fragments do not pass to begin with")
     rule = "ip frag-off & 0x3fff == 0x2000 drop"
-    sh(f"nft add table netdev loss '{{ chain in {{ type filter hook ingress device eth0 priority 0; {rule}; }}; }}'", "outside")
+    sh(
+        f"nft add table netdev loss '{{ chain in {{ type filter hook ingress device eth0 priority 0; {rule}; }}; }}'",
+        "outside",
+    )
     if send(first, b"a", 1):
         raise Incomplete("no fragment was lost")
     sh("nft delete table netdev loss", "outside")
@@ -70,4 +80,8 @@ def two_servers():
     return mixed, f"the server read {len(got)} datagrams; these had bytes of two: {mixed}; {lab.drops('g0')}"
 
 
-main(virtual=lambda: answers(not rig.CONTROL, False), deleted=lambda: answers(False, not rig.CONTROL), two_servers=two_servers)
+main(
+    virtual=lambda: answers(not rig.CONTROL, False),
+    balancer=lambda: answers(False, not rig.CONTROL),
+    two_servers=two_servers,
+)
