@@ -6,7 +6,7 @@
 - **Fix:** none is in the tree. The wait can outlast those faults by 33 s, which is a bug.
 - **Test:** three in `sync/tests/race.rs`, which are expected to fail.
 
-These were tried on `race.rs` and `crowd.rs`. The three tests took 26.0, 12.3 and 5.9 s before, against a promise of 3.
+These were tried in 9319b41b, on `race.rs` and `crowd.rs`. The three tests took 26.0, 12.3 and 5.9 s before, against a promise of 3.
 
 | attempt | those three | what it broke |
 |---|---|---|
