@@ -7,4 +7,4 @@
 - **Test:** the case K60.
 - **Cost:** the second member takes clients a moment later.
 
-The late traffic in three other episodes has the same number, and was not traced.
+The late traffic in three other episodes has the same number, and was not traced. `gateways_lose_links`, `nat_at_boot` and `rollbacks` were each played once more at 901dd1c9, with seed 1 and a load of about 100. None was late.
