@@ -9,4 +9,5 @@
   An import ends a share whoever uses it, and takes a subport whatever its MTU: requests can reach both states too.
 - **Behind those:** in seed 6, a guest's steps in a project's tenant came before that project was closed, and so looked like edits. In seed 59, a lent group turned stateless before another project's ports had left it. `plan::Ties` orders both.
 - **Test:** `import::histories` plays those seven seeds and the first.
+  It had excused every rule of any default group, and so would have missed one that Neutron had deleted. It now excuses only an untouched group of Meshgate's own. Seeds 1 to 13 and 59 pass that.
 - **Cost:** a project in a cycle is saved in several transactions.

@@ -124,7 +124,9 @@ async fn require_silent(server: &Server, view: &View, name: &str) -> Result<(), 
     let view = server.engine.current().await?;
     let has_witness = answers.iter().any(|(_, answer)| answer.is_some());
     let mut concerned = view.hosts().filter(|(id, it)| *id == gateway || it.role == HostRole::Host);
-    if concerned.any(|(id, _)| view.is_out_of_sight(id)) && (view.may_hear_less() || !has_witness) {
+    let may_be_elsewhere =
+        view.may_hear_less() && concerned.any(|(id, _)| view.is_out_of_sight(id));
+    if may_be_elsewhere || view.misses_a_relay() && !has_witness {
         return Err(Error::unavailable(format!(
             "This server misses a relay, and cannot tell whether {name} still runs. Ask another server, or \
              mend that relay. See `meshgate status`."
