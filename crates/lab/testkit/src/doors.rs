@@ -20,8 +20,8 @@ use meshgate_wire::{
 #[derive(Default)]
 pub struct Doors {
     ports: BTreeMap<ObjectRef, Port>,
-    /// The version that last wrote each port.
-    written: BTreeMap<ObjectRef, Version>,
+    /// What each port was before the version that replaced it.
+    replaced: BTreeMap<(ObjectRef, Version), Port>,
     /// The network, a fixed IP and the id of each port that is bound or a router's.
     addresses: BTreeSet<(ObjectRef, IpAddr, Id)>,
     /// By network.
@@ -33,7 +33,8 @@ impl Doors {
     pub fn follow(&mut self, update: &Update) {
         let tenant = update.tenant;
         if !matches!(update.kind, UpdateKind::Delta(_)) {
-            self.ports.retain(|id, _| id.tenant != tenant);
+            let ports = self.ports.extract_if(.., |id, _| id.tenant == tenant);
+            self.replaced.extend(ports.map(|(id, port)| ((id, update.version), port)));
             self.addresses.retain(|it| it.0.tenant != tenant);
             self.wires.retain(|id, _| id.tenant != tenant);
         }
@@ -44,8 +45,9 @@ impl Doors {
                 Vec::from_iter(port.fixed_ips.iter().map(|ip| (network, ip.address, id.id)))
             };
             self.wires.remove(&id);
-            for key in self.ports.remove(&id).iter().flat_map(keys) {
-                self.addresses.remove(&key);
+            if let Some(port) = self.ports.remove(&id) {
+                keys(&port).iter().for_each(|key| _ = self.addresses.remove(key));
+                self.replaced.insert((id, update.version), port);
             }
             match entry.object() {
                 Ok(Some(Object::Port(port))) => {
@@ -53,7 +55,6 @@ impl Doors {
                         self.addresses.extend(keys(&port));
                     }
                     self.ports.insert(id, port);
-                    self.written.insert(id, update.version);
                 }
                 Ok(Some(Object::Network(network))) => {
                     self.wires.extend(network.segment.map(|it| (id, Wire::from(&it))));
@@ -91,10 +92,9 @@ impl Doors {
         let id = ObjectRef { tenant: header.tenant, id: header.source.port };
         let frame = start.and_then(|it| Frame::read(packet.clear.get(it..)?));
         let Some((port, frame)) = self.ports.get(&id).zip(frame) else { return };
-        // It passed its door before that, and has waited for a port of this host which has since moved.
-        if header.version < self.written[&id] {
-            return;
-        }
+        // It may have passed its door earlier, and waited for a port of this host which has since moved.
+        let mut later = self.replaced.range((id, Version(header.version.0 + 1))..);
+        let port = later.next().filter(|it| it.0.0 == id).map_or(port, |it| it.1);
         // A routed frame has its router's MAC.
         let has_mac = header.kind == Kind::Data || !port.port_security || has_mac(port, frame.from);
         assert!(has_mac && self.may_send(id, port, &frame), "{id:?} may not send {frame:?}");

@@ -113,7 +113,16 @@ impl World {
     ) -> Option<Verdict> {
         // A late answer to a health check has the wrong MAC, so the host corrects that guest's cache.
         if self.scenario.fleet.kind == Kind::Balancers && segment::is_arp(bytes) {
-            return Some(Ok(()));
+            let announced = std::net::IpAddr::from(*bytes.get(14..)?.first_chunk::<4>()?);
+            let mut states = self.history.since(vm.tenant, Default::default()).iter();
+            let is_on_its_network = states.any(|state| {
+                let network = state.port(vm.id).map(|it| it.network);
+                state.objects.values().any(|it| {
+                    matches!(&**it, meshgate_model::Object::Subnet(subnet)
+                        if Some(subnet.network) == network && subnet.cidr.contains(&announced))
+                })
+            });
+            return is_on_its_network.then_some(Ok(()));
         }
         let mark = segment::mark_of(bytes);
         if mark.is_none() && !segment::is_arp(bytes) || self.scenario.fleet.kind != Kind::Segments {
