@@ -8,7 +8,6 @@ mod report;
 mod review;
 mod simplify;
 mod source;
-mod switch_over;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

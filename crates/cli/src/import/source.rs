@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use ipnet::IpNet;
-use meshgate_neutron::import::{Attributes, CLOUD_PROJECT, SERVERS};
+use meshgate_neutron::import::{Attributes, CLOUD_PROJECT, METADATA_HOP, SERVERS};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -95,7 +95,7 @@ impl Source {
             source.project(&project).unsupported.push((word.into(), id));
         }
         note_limited_vips(&mut lists);
-        super::switch_over::add_attributes(&mut lists);
+        note_metadata_hops(&mut lists);
         let all = |kind| lists.get(kind).into_iter().flatten();
         let vips = HashSet::<Value>::from_iter(
             all(BALANCERS).filter_map(|it| it.get("vip_port_id").cloned()),
@@ -292,6 +292,21 @@ fn note_limited_vips(lists: &mut kinds::Lists) {
     for balancer in lists.get_mut(BALANCERS).into_iter().flatten() {
         let policy = policies.get(text(balancer, "vip_port_id")).cloned();
         balancer.extend(policy.map(|it| ("vip_qos_policy_id".into(), it)));
+    }
+}
+
+/// OVN's leases route to the metadata service by way of a port of its own.
+fn note_metadata_hops(lists: &mut kinds::Lists) {
+    let ports = lists
+        .get(PORTS)
+        .into_iter()
+        .flatten()
+        .filter(|it| text(it, "device_owner") == "network:distributed");
+    let ips = ports.filter_map(|it| it.get("fixed_ips")?.as_array()).flatten();
+    let hop = |ip: &Value| Some((ip["subnet_id"].as_str()?.to_owned(), ip["ip_address"].clone()));
+    let mut hops = HashMap::<_, _>::from_iter(ips.filter_map(hop));
+    for subnet in lists.get_mut("subnets").into_iter().flatten() {
+        subnet.extend(hops.remove(text(subnet, "id")).map(|it| (METADATA_HOP.into(), it)));
     }
 }
 

@@ -175,7 +175,6 @@ impl Object {
                     snat,
                     routes,
                     public_address: _,
-                    awaits_switch_over: _,
                     is_uplink: _,
                     qos_policy: _,
                     unknown: _,

@@ -206,9 +206,6 @@ pub struct Router {
     /// Its first address on the external network, which answers pings. Release 0.2.0 does not set it.
     #[schema(6)]
     pub public_address: Option<IpAddr>,
-    /// It is imported, and its VMs still run on Neutron. So its public addresses are on the outside.
-    #[schema(7)]
-    pub awaits_switch_over: bool,
     /// It joins the VMs on an external network to the gateways, without NAT. An address of that network
     /// which no port has may be a router's or a floating IP, so it is on the outside.
     #[schema(1001, must_understand)]

@@ -45,11 +45,6 @@ impl Gateway {
         self.config.public_blocks()
     }
 
-    /// Whether Neutron still serves some of those.
-    pub fn awaits_switch_over(&self) -> bool {
-        !self.config.routers.awaiting_switch_over.is_empty()
-    }
-
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
         let mut report = self.stats.report(COUNTERS);

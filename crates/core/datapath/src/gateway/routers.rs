@@ -19,13 +19,11 @@ pub(super) struct Routers {
     all: BTreeMap<ObjectRef, Option<IpAddr>>,
     /// While an address changes tenants, the two updates may come in either order.
     by_address: BTreeSet<(IpAddr, ObjectRef)>,
-    pub awaiting_switch_over: BTreeSet<ObjectRef>,
 }
 
 impl Routers {
     /// Takes one entry of an update, of any kind.
     pub fn write(&mut self, at: ObjectRef, object: Option<&Object>) {
-        self.awaiting_switch_over.remove(&at);
         if let Some(Some(address)) = self.all.remove(&at) {
             self.by_address.remove(&(address, at));
         }
@@ -34,7 +32,6 @@ impl Routers {
             && router.external
         {
             self.all.insert(at, router.public_address);
-            self.awaiting_switch_over.extend(router.awaits_switch_over.then_some(at));
             self.by_address.extend(router.public_address.map(|address| (address, at)));
         }
     }

@@ -92,7 +92,6 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
         (
             ROUTER,
             Some(Object::Router(Router {
-                awaits_switch_over: false,
                 qos_policy: None,
                 is_uplink: false,
                 public_address: None,

@@ -9,7 +9,6 @@ mod inventory;
 mod put;
 mod rehearsal;
 mod steps;
-mod switch_over;
 
 use std::borrow::Cow;
 
@@ -19,7 +18,6 @@ pub use rehearsal::{Finding, Flaw, rehearse, without};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 pub(crate) use steps::write;
-pub use switch_over::{HAS_RUNNING_VMS, note_switch_over, switched_routers};
 use uuid::Uuid;
 
 pub use crate::directory::CLOUD_PROJECT;

@@ -160,16 +160,11 @@ fn create(
         }
         _ => {}
     }
-    set_added(edit, id, all)?;
+    set_metadata_hop(edit, id, all)?;
     remove_unasked_policies(edit, id)
 }
 
-/// Applies the attributes that the import adds to Neutron's.
-fn set_added(edit: &mut Edit<'_>, id: Id, all: &Attributes) -> Result<()> {
-    // A router's routes come in a step of their own.
-    if !all.contains_key("routes") {
-        super::note_switch_over(edit, id, all.contains_key(super::HAS_RUNNING_VMS));
-    }
+fn set_metadata_hop(edit: &mut Edit<'_>, id: Id, all: &Attributes) -> Result<()> {
     if let Some(mut subnet) = edit.get::<Subnet>(id).cloned() {
         subnet.object.metadata_hop =
             Fields::new(all).optional(super::METADATA_HOP, Field::address)?;
@@ -251,7 +246,7 @@ fn update(
     if let Some(tags) = all.get("tags") {
         Request::set_common(edit, of, id, Fields::new(&one("tags", tags.clone())))?;
     }
-    set_added(edit, id, all)?;
+    set_metadata_hop(edit, id, all)?;
     remove_unasked_policies(edit, id)
 }
 

@@ -141,11 +141,9 @@ fn losses(edit: &Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<Vec<(St
     let id = edit.imported_id(read_id(attributes)?).ok_or_else(Error::no_such_path)?;
     let of = collection_of(edit, id).ok_or_else(Error::no_such_path)?;
     let shown = of.render(View::of(edit, &steps::caller(batch)), id).unwrap_or_default();
-    // Policies carry the first, the next two are for agents, and the path carries the last.
+    // Policies carry the first, the second is for hosts, and the path carries the third.
     let in_path = super::put::outer(of).map(|it| it.1).unwrap_or_default();
-    let is_compared = |name: &str| {
-        !["shared", super::METADATA_HOP, super::HAS_RUNNING_VMS, &in_path].contains(&name)
-    };
+    let is_compared = |name: &str| !["shared", super::METADATA_HOP, &in_path].contains(&name);
     let describe = |(name, given): (&String, &Value)| match shown.get(name) {
         Some(kept) if are_alike(given, kept) => None,
         Some(kept) => Some((name.clone(), format!("{name} would be {kept}, and not {given}."))),

@@ -105,9 +105,7 @@ fn without_unshown(resource: &Resource) -> Resource {
             (it.uplink, it.object.is_withheld, it.object.is_in_doubt) = (None, false, false)
         }
         Resource::Subnet(it) => it.uplink_port = None,
-        Resource::Router(it) => {
-            (it.object.public_address, it.object.awaits_switch_over) = (None, false)
-        }
+        Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => it.object.floating = None,
         Resource::Member(it) => {
             (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None);

@@ -61,8 +61,6 @@ pub enum Key {
     PartOf(model::ObjectRef),
     /// The routers that have a gateway, and no address there.
     Unaddressed,
-    /// The routers that [await it](model::Router::awaits_switch_over).
-    SwitchOver,
     /// The default security group.
     DefaultGroup,
     /// The default QoS policy.
@@ -173,7 +171,6 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.extend(router.ipv6_address.map(|it| Key::PartOf(it.subnet)));
             let waits = router.ipv6_gateway.is_some() && router.ipv6_address.is_none();
             keys.extend(waits.then_some(Key::Unaddressed));
-            keys.extend(router.object.awaits_switch_over.then_some(Key::SwitchOver));
             keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
         }
         Resource::QosPolicy(policy) if policy.is_default => keys.push(Key::DefaultQos),

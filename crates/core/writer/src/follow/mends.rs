@@ -1,9 +1,9 @@
 //! Finds the tenants in which an earlier release has left something to [mend](meshgate_neutron::mending).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use meshgate_model::{Format, Id, TenantId};
-use meshgate_neutron::{Steps, Tenant, import, mending};
+use meshgate_model::{Format, TenantId};
+use meshgate_neutron::{Steps, Tenant, mending};
 
 use crate::View;
 
@@ -42,19 +42,6 @@ impl View {
     pub fn with_waiting_routers(&self) -> impl Iterator<Item = TenantId> {
         let has_any = |it: &&Tenant| !mending::waiting_routers(it, |id| self.tenant(id)).is_empty();
         self.unaddressed.iter().filter_map(|&id| self.tenant(id)).filter(has_any).map(Tenant::id)
-    }
-
-    /// The tenants that have a router whose first VM has come over from Neutron.
-    pub(crate) fn with_switched_routers(&self) -> impl Iterator<Item = TenantId> {
-        let lists = self.devices.values().take_while(|_| !self.moving_in.is_empty());
-        let attached = lists.flat_map(|list| list.iter()).map(|it| it.port.tenant);
-        let attached = BTreeSet::from_iter(attached.filter(|it| self.moving_in.contains(it)));
-        let has_any = |it: &Tenant| !self.switched_routers(it).is_empty();
-        attached.into_iter().filter(move |&id| self.tenant(id).is_some_and(has_any))
-    }
-
-    pub(crate) fn switched_routers(&self, tenant: &Tenant) -> Vec<Id> {
-        import::switched_routers(tenant, |id, port| self.is_active(id, port))
     }
 
     /// Whether another tenant has a copy of one of its groups, although it is no lender.

@@ -262,12 +262,6 @@ impl<'a> Batch<'a> {
                         Ok(())
                     });
                 }
-                for id in context.view.switched_routers(draft.tenant()) {
-                    let _ = draft.attempt(context, addresses, |edit| {
-                        meshgate_neutron::import::note_switch_over(edit, id, false);
-                        Ok(())
-                    });
-                }
                 let (view, tenant) = (context.view, draft.tenant());
                 let routers = mending::waiting_routers(tenant, |id| view.tenant(id));
                 for id in [routers, mending::leftovers(tenant)].concat() {

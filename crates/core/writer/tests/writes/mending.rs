@@ -1,11 +1,10 @@
 //! What release 0.3.0 could leave in a store.
 
-use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction, Version};
+use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction};
 use meshgate_neutron::{
     Resource, Tenant,
-    state::{Key, Kind, Network, Router, lbaas::Member},
+    state::{Key, Kind, Network, lbaas::Member},
 };
-use meshgate_wire::stream::{Device, Progress};
 use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::shared};
@@ -106,48 +105,4 @@ fn a_router_forgets_the_address_that_an_older_release_has_taken_from_it() {
     damage(&mut rig, "a", vec![(id, Some(stale.into()))]);
     mend(&mut rig);
     assert_eq!(tenant(&mut rig, "a").get(id), Some(sound));
-}
-
-#[test]
-fn a_router_is_neutrons_only_until_its_first_vm_is_active() {
-    let mut rig = Rig::new("198.18.0.0/24");
-    let id = |number: u8| format!("00000000-0000-4000-8000-00000000000{number}");
-    let put = |kind, attributes| json!({"put": {"kind": kind, "attributes": attributes}});
-    let ips = |last: u8| json!([{"subnet_id": id(2), "ip_address": format!("10.0.0.{last}")}]);
-    let steps = json!([
-        put("networks", json!({"id": id(1)})),
-        put(
-            "subnets",
-            json!({"id": id(2), "network_id": id(1), "cidr": "10.0.0.0/24", "ip_version": 4})
-        ),
-        put("routers", json!({"id": id(3), "has_running_vms": true})),
-        put(
-            "ports",
-            json!({"id": id(4), "network_id": id(1), "fixed_ips": ips(1), "device_id": id(3), "device_owner": "network:router_interface"})
-        ),
-        put(
-            "ports",
-            json!({"id": id(5), "network_id": id(1), "fixed_ips": ips(5), "binding:host_id": "host-0"})
-        ),
-    ]);
-    let router = |rig: &mut Rig| {
-        rig.keep_up();
-        tenant(rig, "b").all::<Router>().next().unwrap().1.clone()
-    };
-    assert!(rig.run(0, import("b", "b", steps.clone())).response.is_success());
-    let before = router(&mut rig);
-    assert!(before.object.awaits_switch_over);
-
-    let port = rig.servers[0].cache.view().locate(id(5).parse().unwrap()).unwrap();
-    let (host, revision) = (rig.agent("host-0"), rig.store.revision);
-    let device = Device { port, carrier: true, placement: Version(u64::MAX), ..Device::default() };
-    let (presence, devices) = (vec![(host, true)], vec![(host, vec![device].into())]);
-    let format = meshgate_model::Formats::SUPPORTED.newest;
-    let report =
-        Progress { revision, applied: revision, presence, devices, format, ..Progress::default() };
-    rig.servers[0].cache.on_progress(0, &report, rig.now);
-    let after = router(&mut rig);
-    assert_eq!((after.object.awaits_switch_over, after.common), (false, before.common));
-    rig.run(0, import("b", "b", steps));
-    assert!(!router(&mut rig).object.awaits_switch_over);
 }

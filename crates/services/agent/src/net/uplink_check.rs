@@ -18,7 +18,6 @@ use netlink_packet_route::neighbour::NeighbourState;
 use super::{
     routes::{Kernel, Link, Neighbour},
     way_in::{Coverage, WayIn},
-    way_out::WayOut,
 };
 
 const PERIOD: Duration = Duration::from_millis(125);
@@ -51,8 +50,6 @@ pub struct Traffic {
     pub public: Option<Arc<[PublicBlock]>>,
     /// Where the latest packet to the outside went.
     pub destination: Option<Ipv4Addr>,
-    /// Whether Neutron still serves some of the public addresses.
-    pub awaits_switch_over: bool,
 }
 
 /// What the check has found.
@@ -80,7 +77,6 @@ impl UplinkCheck {
             destinations: VecDeque::new(),
             rounds_without_route: 0,
             way_in: WayIn::default(),
-            way_out: WayOut::default(),
             own_addresses: Vec::new(),
             next_hop: NextHop::default(),
             ipv6_next_hop: NextHop::default(),
@@ -122,32 +118,17 @@ struct Checker {
     /// For how long the kernel has had a route to none of them.
     rounds_without_route: u32,
     way_in: WayIn,
-    way_out: WayOut,
     own_addresses: Vec<IpAddr>,
     next_hop: NextHop,
     ipv6_next_hop: NextHop,
 }
 
 impl Checker {
-    fn check(&mut self, Traffic { public, destination, awaits_switch_over }: Traffic) -> Findings {
+    fn check(&mut self, Traffic { public, destination }: Traffic) -> Findings {
         if let Some(addresses) = self.kernel.link_addresses() {
             self.own_addresses = addresses;
         }
         let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
-        if let Some((blocks, tun)) = public.as_ref().zip(tun.as_ref()) {
-            let shared = blocks.iter().filter(|it| awaits_switch_over && it.first.is_ipv4());
-            let outside = || {
-                let routes =
-                    self.targets.iter().chain(&destination).map(|&to| self.kernel.route(to, None));
-                routes.flatten().find(|it| it.link != tun.index)
-            };
-            self.way_out.mend(
-                &self.kernel,
-                &tun.name,
-                shared.flat_map(|it| it.prefixes()).collect(),
-                outside,
-            );
-        }
         let [coverage, ipv6] = public.map_or_else(Default::default, |blocks| {
             self.way_in.mend(&self.kernel, tun.as_ref(), &blocks, &self.own_addresses)
         });
