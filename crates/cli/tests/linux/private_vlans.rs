@@ -53,7 +53,9 @@ fn a_port_reaches_only_promiscuous_ports_and_its_own_community() {
     }
     inbox.set_read_timeout(Some(crate::PATIENCE)).unwrap();
     assert_eq!(inbox.recv(&mut [0; 9]).unwrap(), "own".len());
-    crate::eventually("the other is dropped", || cloud.drops("host-1", &["isolated"]) > Some(0));
+    // The sender's host leaves that receiver out, so nobody counts a drop.
+    inbox.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    assert!(inbox.recv(&mut [0; 9]).is_err(), "the stranger's came late");
 
     let (call, _) = first.call(second.address(), &second);
     set(&cloud, "port", id(&second.port), json!({"pvlan_type": "isolated"}));

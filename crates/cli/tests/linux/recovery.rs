@@ -253,6 +253,9 @@ fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_
     let has_guest = |host| cloud.counters(host).unwrap()["gauges"]["devices_attached"] == 1;
     eventually("the guest has moved", || has_guest("host-2"));
     check(&cloud, "a move");
+    // If it ran, the restore would name it, and its table would come back whole.
+    cloud.kill("host-2");
+    let has_guest = |host| cloud.counters(host).unwrap()["gauges"]["devices_attached"] == 1;
     store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
     eventually("the guest is back", || has_guest("host-1"));
     keeps_its_translations("a restore that erased the move");
