@@ -15,5 +15,5 @@
 **Not taken.** Passing shares from member to member would need no memory, but an idle listener would have none to pass when a host died.
 
 **A late table.** The simulator's check of limits then found 9 connections of 6, in seed 7000000000468. A member had moved while its old host was cut off. Its new host said that it held nothing, and then the flows came.
-It now keeps what the others remember of it. Test: `a_member_keeps_room_for_the_connections_that_its_old_host_has_yet_to_hand_over`. If the old host is dead, that room stays unused for up to 2 h 4 min.
+It now keeps what the others remember of it. Test: `a_member_keeps_room_for_the_connections_that_its_old_host_has_yet_to_hand_over`. If the old host is dead, that room stays unused for a minute.
 Letting the late flows back only as far as there is room would cut open connections for the sake of new ones, so [that is only the last resort](BC4-a-limit-counts-wrongly-after-a-move.md).

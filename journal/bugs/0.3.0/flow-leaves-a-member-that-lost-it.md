@@ -10,4 +10,7 @@
 Any edit of a member used to count as a time down, so the first fix would have silenced a drained member's flows. A host now tells the two apart, unless its config skips versions:
 `a_member_that_is_only_drained_keeps_its_flows_beside_a_dead_host_or_a_lost_table`.
 
+Then seed 7000015000423 had a holder give its flow up only because its config had skipped versions. A member's `serves_since` now decides where no monitor has a say, and one that is in doubt waits:
+`a_member_whose_config_has_only_skipped_versions_gives_no_flow_to_one_that_is_unsure`.
+
 **Remains.** A member that was out only for its host's silence does not know so. That is [a split](../../udp-claims.md#what-no-design-can-keep).

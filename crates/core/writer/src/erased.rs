@@ -4,12 +4,15 @@
 //! If the store cannot say what was erased, every host is [waited for](crate::View::has_forgotten_ports) instead.
 
 use meshgate_model::{
-    DecodeError, Format, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId,
+    DecodeError, Epoch, Format, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId,
     Transaction, Version,
 };
 use meshgate_neutron::{
     Tenant,
-    state::{Key, Network, Port, lbaas::Balancer},
+    state::{
+        Key, Network, Port,
+        lbaas::{Balancer, Member},
+    },
 };
 
 use crate::{
@@ -122,12 +125,20 @@ fn note_erased_hosts(port: &mut meshgate_model::Port, live: &meshgate_model::Por
 }
 
 impl View {
-    /// Notes in a `backup` what has happened here since: which bridged networks it would bring back, and where
+    /// Notes in a `backup` what has happened here since: which bridged networks and members it would bring back, and where
     /// its ports have been. The API servers lift a network's mark once that is safe.
     pub fn annotate(&self, backup: &mut Snapshot) {
         for (tenant, id, object) in objects(backup) {
             let tenant = self.tenant(tenant);
             match object {
+                Object::Member(old) => {
+                    let port = old.port.and_then(|id| tenant?.get::<Port>(id));
+                    let is_bound = port.is_some_and(|it| it.object.binding.is_some());
+                    let live = tenant.and_then(|it| it.get::<Member>(id)).map(|it| &it.object);
+                    let serving = live.filter(|it| it.up && it.port == old.port && is_bound);
+                    let now = Version::new(Epoch(self.revision.epoch().0 + 1), 0);
+                    old.serves_since = serving.map_or(now, |it| it.serves_since);
+                }
                 Object::Network(old) => {
                     let live = tenant.and_then(|it| it.get::<Network>(id));
                     old.is_withheld = old.segment.is_some()

@@ -26,6 +26,9 @@ pub struct Handover {
     /// No listener's limit has kept room for the flows of the table that it lacks.
     #[schema(4)]
     pub is_uncounted: bool,
+    /// It lacks no table, but its port's last host has not answered. A run without a name may have had flows there.
+    #[schema(5)]
+    pub lacks_last_host: bool,
 }
 
 /// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest
@@ -54,7 +57,9 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
         forget_datagrams(index, cx);
         cx.host.flows.renew_untranslated(cx.index, cx.host.now);
     }
-    let is_uncounted = cx.has_uncounted_flows();
+    let is_uncounted = cx.ownership().is_uncounted;
+    let lacks_last_host =
+        !cx.ownership().is_imported && !table.is_booted && table.past.lacks.is_none();
     let (mut handover, now, uptime) = (Handover::default(), cx.host.now, cx.host.uptime);
     cx.update_table(index, |table| {
         (table.child, table.is_frozen) = (Some(child), true);
@@ -62,8 +67,13 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
         let whole_in = table.whole_at.map(|at| at.since(uptime));
         let has_term = table.past.datagrams >= Coverage::Partial;
         let term_age = has_term.then(|| now.since(table.term_since).min(WHOLE_AFTER));
-        handover =
-            Handover { past: Past { lacks, ..table.past }, whole_in, term_age, is_uncounted };
+        handover = Handover {
+            past: Past { lacks, ..table.past },
+            whole_in,
+            term_age,
+            is_uncounted,
+            lacks_last_host,
+        };
     });
     handover
 }
@@ -119,7 +129,7 @@ pub fn take(
     // A flow that found no room is later than any of an older table, which must not stand in for it.
     let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
     if parent.is_some_and(|it| it.is_uncounted && it.past.lacks.is_some()) {
-        cx.leave_flows_uncounted();
+        cx.update_ownership(|it| it.is_uncounted = true);
     }
     cx.update_table(cx.index, |table| {
         table.past.lacks = None;
@@ -190,7 +200,7 @@ fn import(
     let (mut refused, lineage) = (Refused::Nothing, cx.ownership().lineage());
     for flow in flows {
         let flow = flow.with_lease_flipped(cx.host.now, cx.host.uptime);
-        let flow = if cx.is_uncounted(&flow) { flow.awaiting_room(cx.host.now) } else { flow };
+        let flow = super::uncounted::admit(flow, cx);
         if let Err(reason) =
             cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, lineage, cx.host.now)
         {

@@ -23,6 +23,7 @@ mod attachment;
 pub mod handover;
 pub mod presumption;
 mod term;
+pub mod uncounted;
 
 pub use attachment::{Attachment, Guest};
 pub use term::TermRequests;

@@ -1,6 +1,7 @@
 //! An address or a VLAN goes to another project only when nobody can still use it for the last.
 
 use meshgate_model::{Formats, Object, Outcome, Snapshot};
+use meshgate_neutron::state::lbaas::Member;
 use meshgate_wire::stream::{Devices, Progress};
 use meshgate_writer::{View, Work, Write, account_for_epoch, doubt_segments};
 use serde_json::{Value, json};
@@ -238,6 +239,28 @@ fn a_balancers_address_waits_for_every_host_of_its_tenant() {
     for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
         hear(rig, hosts);
         assert_eq!(run(rig, port("green", network, Some(&made["vip_address"]))).0, status);
+    }
+}
+
+#[test]
+fn a_restore_dates_the_return_of_a_member_only_if_that_was_away() {
+    let rig = &mut start();
+    let (network, subnet) = &shared(rig, private());
+    let member = json!({"address": vm(rig, "red", network).1, "protocol_port": 80});
+    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [member]});
+    let body = json!({"loadbalancer": {"vip_subnet_id": subnet, "pools": [pool]}});
+    let (_, made) = run(rig, write("red", "POST", "lbaas/loadbalancers", body, None));
+    let backup = rig.store.clone();
+    for is_away in [false, true] {
+        if is_away {
+            let path = format!("lbaas/loadbalancers/{}?cascade=true", made["id"].as_str().unwrap());
+            assert_eq!(run(rig, write("red", "DELETE", &path, Value::Null, None)).0, 204);
+        }
+        let mut restored = backup.snapshot();
+        View::of(&rig.store.snapshot()).unwrap().annotate(&mut restored);
+        let view = View::of(&restored).unwrap();
+        let (_, member) = view.tenants().find_map(|it| it.all::<Member>().next()).unwrap();
+        assert_eq!(member.object.serves_since.epoch() > rig.store.revision.epoch(), is_away);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
         Verdict,
         balancers::{Choice, config, is_balanced, tenant_of},
     },
-    scenario::RandomExt,
+    scenario::{Fault, RandomExt},
     workload::{self, ClientAction, Connection, Party, Protocol, Side, Step, balancer},
 };
 
@@ -93,18 +93,28 @@ impl World {
 
     /// An audit's call that has not opened is excused only if others have taken all the room.
     pub(super) fn excuse_refused_calls(&mut self, calls: &mut Vec<usize>) {
+        // A restore may end a handover. The member then keeps room for its flows, for a minute.
+        let has_restore =
+            self.scenario.faults_in(Duration::ZERO..self.io.now).any(|it| *it == Fault::Restore);
         calls.retain(|&index| {
             let call = &self.guests.connections[index];
             if !is_balanced(call) {
                 return true;
             }
             let tenant = tenant_of(call);
-            if call.is_established
-                && self.history.latest(tenant).and_then(config::limited).is_some()
-            {
+            let is_limited = self.history.latest(tenant).and_then(config::limited).is_some();
+            if call.is_established && is_limited {
                 self.coverage.count("audit: new connections under a limit");
             }
-            call.is_established || !self.is_full(tenant)
+            let members = self
+                .history
+                .latest(tenant)
+                .into_iter()
+                .flat_map(|it| config::members(it, Protocol::Tcp));
+            let has_moved = members
+                .filter_map(|it| it.1.port)
+                .any(|id| self.guests.has_moved(ObjectRef { tenant, id }));
+            call.is_established || !(self.is_full(tenant) || is_limited && has_restore && has_moved)
         });
     }
 

@@ -373,7 +373,10 @@ impl Executor {
         }
         let formers = Vec::from_iter(attempt.claim.formers().filter(|_| outcome == Outcome::Won));
         // It would otherwise keep the flow from a winner that has lost its table.
-        if outcome != Outcome::Won && attempt.claim.holding.is_some_and(|it| !it.was_up) {
+        let returned = self.claims.returns.of(ObjectRef { id: key.2, ..port });
+        let was_away = attempt.claim.holding.is_some_and(|it| !it.was_up)
+            && returned.is_some_and(|it| it.is_sure);
+        if outcome != Outcome::Won && was_away {
             let held = self
                 .view()
                 .held_flow(port, key, client)

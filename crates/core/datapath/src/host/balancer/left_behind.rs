@@ -3,9 +3,13 @@
 //! They count as open. If the member keeps no room for them, they come back only as far as the limit has room.
 
 use crate::{
+    conntrack::{FlowTable, NatTable},
     ports::{GUEST_WAIT, LocalPort},
-    time::Time,
+    time::{Millis, Time},
 };
+
+/// How long a guest that runs here has room kept for them. Their host may never answer.
+const FLOWS_WAIT: Millis = Millis(60_000);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LeftBehind {
@@ -40,14 +44,18 @@ impl LeftBehind {
     }
 
     /// Call it before any figure goes by it. Returns whether the others must be asked first.
-    pub fn review(&mut self, local: &mut LocalPort, now: Time) -> bool {
+    pub fn review(&mut self, local: &mut LocalPort, flows: &FlowTable, now: Time) -> bool {
         if !lacks_flows(local) {
             return false;
         }
-        let has_waited = now >= local.stay_began() + GUEST_WAIT;
-        if *self == Self::Unknown && has_waited || local.has_no_guest(now) {
+        let has_waited = |wait| now >= local.stay_began() + wait;
+        let has_guest = local.table().is_some_and(NatTable::is_serving);
+        if *self == Self::Unknown && has_waited(GUEST_WAIT)
+            || has_guest && has_waited(FLOWS_WAIT)
+            || local.has_no_guest(now)
+        {
             *self = Self::AtMost(0);
-            local.leave_flows_uncounted();
+            local.leave_flows_uncounted(flows);
         }
         *self == Self::Unasked
     }

@@ -450,7 +450,7 @@ impl Executor {
             let here = self.view().open_connections(tenant, service, from);
             let local = self.ports.get_mut(self.ports.index_of(port)?)?;
             let share = self.listeners.limits.shares.get_mut(&holder)?;
-            let itself = share.left_behind.review(local, now).then_some(from);
+            let itself = share.left_behind.review(local, &self.flows, now).then_some(from);
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
             let other_after = |id| service.pool.members_after(id).find(is_awaited);
@@ -556,7 +556,7 @@ impl Executor {
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
         }
-        if share.left_behind.review(local, self.now) {
+        if share.left_behind.review(local, &self.flows, self.now) {
             share.has_counted = false;
             uncounted.insert(holder);
             self.monitors.retry_at(tenant, self.now);

@@ -12,6 +12,8 @@ pub struct Return {
     /// By the machine's clock.
     pub at: Time,
     pub version: Version,
+    /// It was away just before. Otherwise it only may have been.
+    pub is_sure: bool,
     /// The port on which it has served ever since.
     serves: Option<Id>,
 }
@@ -43,9 +45,21 @@ impl Returns {
             let last = self.members.remove(&named(id));
             if let Some(member) = balancers.member(id) {
                 let serves = member.port.filter(|_| member.up && member.is_healthy != Some(false));
-                let kept =
-                    last.filter(|it| is_one_commit && serves.is_some() && it.serves == serves);
-                self.members.insert(named(id), kept.unwrap_or(Return { at, version, serves }));
+                let (dated, is_monitored) = (
+                    member.serves_since,
+                    balancers.pool(member.pool).and_then(|it| it.monitor()).is_some(),
+                );
+                // Its date hides nothing, unless a monitor may have had it out or release 0.3.0 has made it.
+                let is_exact =
+                    dated > Version::ZERO && !is_monitored && member.is_healthy.is_none();
+                let has_changed = serves.is_none() || last.is_some_and(|it| it.serves != serves);
+                let new = match last {
+                    _ if has_changed => Return { at, version, serves, is_sure: true },
+                    Some(last) if last.version >= dated && (is_one_commit || is_exact) => last,
+                    _ if is_exact => Return { at, version: dated, serves, is_sure: true },
+                    _ => Return { at, version, serves, is_sure: false },
+                };
+                self.members.insert(named(id), new);
                 continue;
             }
             // A monitor that ends may have had any of them out.
@@ -57,7 +71,7 @@ impl Returns {
             {
                 self.members
                     .entry(named(member))
-                    .and_modify(|it| (it.at, it.version) = (at, version));
+                    .and_modify(|it| *it = Return { at, version, is_sure: false, ..*it });
             }
             self.monitors.extend(balancers.pool_id_of(id).map(|pool| (named(id), pool)));
         }

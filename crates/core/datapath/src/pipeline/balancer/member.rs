@@ -400,6 +400,20 @@ fn check_client(
     sender.at(key.source)?.require(Direction::Egress, remote, called)
 }
 
+/// Whether the datagrams of a client on the outside now come by another middlebox than their `old` flow's, or by none.
+/// The member's own could keep that flow alive for good.
+fn has_new_way(view: &View, balancer: &Balancer, (old, new): (&Flow, &Flow)) -> bool {
+    let Some(floating) = &balancer.floating else { return false };
+    let ports = &view.tenant.ports;
+    let is_from_its_vm =
+        ports.get(old.peer).and_then(|it| ports.with_address(it.network(), old.original.source));
+    old.is_balanced_datagram()
+        && old.peer != new.peer
+        && is_from_its_vm.is_none()
+        && of_flow(view, old).is_ok_and(|it| it.0.balancer.port == balancer.port)
+        && new.peer == view.tenant.filter_of_vip(floating).unwrap_or(OUTSIDE)
+}
+
 /// The tuple that the member is to see. `replaced` is the flow that had the client's.
 fn translate(
     view: &View,
@@ -435,7 +449,9 @@ fn translate(
     }
     let user = |key: &FlowKey| view.flows.find(view.port_index, &key.reversed(), view.now);
     if sees_client(view, balancer, view.id, (flow.peer, &flow.original)) {
-        return if user(&key).is_some_and(|it| is_live(&it.flow)) {
+        let is_in_the_way =
+            |it: Found| is_live(&it.flow) && !has_new_way(view, balancer, (&it.flow, flow));
+        return if user(&key).is_some_and(is_in_the_way) {
             Err(DropReason::TupleTaken)
         } else {
             Ok(key)

@@ -18,7 +18,7 @@ use meshgate_model::{Balancer, Id, Mac, Member};
 use meshgate_wire::packet::{Ethernet, PacketMeta, Transport, protocol};
 
 use super::{
-    CtState, Plan, Rejection, View,
+    CtState, FollowUp, Plan, Rejection, View,
     conntrack::{Packet, Peer},
     route,
 };
@@ -41,7 +41,13 @@ pub fn from_vm<'a>(
     let is_reply =
         |it: &&Found| it.flow.nat == Some(NatKind::Balanced) && !packet.reopens(&it.flow);
     if let Some(found) = on_tuple.filter(is_reply) {
-        return Some(member::reply(view, meta, packet, found));
+        let keep = |refusal: Rejection| match found.flow.proto.is_cut()
+            && may_be_reply(view, &found.flow)
+        {
+            true => Rejection { follow_up: FollowUp::Keep(found.slot), ..refusal },
+            false => refusal,
+        };
+        return Some(member::reply(view, meta, packet, found).map_err(keep));
     }
     let start = Start::Network(view.port.network, link.destination);
     let called = packet.key.destination;
@@ -54,11 +60,14 @@ pub fn from_vm<'a>(
 /// flows may be missing, its socket must not open one: that would leave by another address, and hold the client's tuple.
 #[inline]
 pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    let key = flow.sent_by(Side::Vm);
     let may_lack = view.may_lack_picks && view.now < view.knows_balanced_from;
-    let Some(balancers) = view.tenant.balancers.as_ref().filter(|_| may_lack) else {
-        return Ok(());
-    };
+    if may_lack && may_be_reply(view, flow) { Err(DropReason::Unconfirmed) } else { Ok(()) }
+}
+
+/// Whether the VM's datagrams in this flow may be those of a member, up or down, to its client.
+fn may_be_reply(view: &View, flow: &Flow) -> bool {
+    let key = flow.sent_by(Side::Vm);
+    let Some(balancers) = view.tenant.balancers.as_ref() else { return false };
     let may_be_client = |Service { balancer, listener, .. }| {
         let mut alike = balancer.addresses().filter(|it| it.is_ipv4() == key.source.is_ipv4());
         balancer.keeps_source
@@ -72,12 +81,7 @@ pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason
             && balancers.listeners_of(member.pool).any(may_be_client)
     };
     let members = || balancers.members_of(view.id).into_iter();
-    match key.protocol == protocol::UDP
-        && members().filter_map(|it| balancers.member(it)).any(is_served)
-    {
-        true => Err(DropReason::Unconfirmed),
-        false => Ok(()),
-    }
+    key.protocol == protocol::UDP && members().filter_map(|it| balancers.member(it)).any(is_served)
 }
 
 /// The same for a later fragment.

@@ -425,3 +425,88 @@ fn a_member_that_a_monitor_had_taken_out_asks_the_others_although_that_is_gone()
     it.site.world.hosts[1].kill();
     assert_eq!(it.receivers_by(0, &datagram), []);
 }
+
+#[test]
+fn a_member_that_falls_back_from_a_run_without_a_name_keeps_the_flows_that_it_has_had_there() {
+    let mut site = site_with_a_drained_member();
+    let vm = site.members[1].1;
+    site.world.hosts[2].hypervisor.lacks_hook = true;
+    site.edit(site.balancer, |it| {
+        if let Object::Balancer(it) = it {
+            it.keeps_source = true
+        }
+    });
+    site.world.edit(|cloud| cloud.prepare(vm, 2));
+    site.world.cloud.runs_on.insert(vm, 2);
+    site.world.send_rarp(vm);
+    let datagram = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+    let send = |site: &mut Site| {
+        send_by(site, 0, &datagram);
+        site.wait(1_000);
+        receivers(site)
+    };
+    assert_eq!(send(&mut site), [1]);
+    site.world.cloud.runs_on.insert(vm, 1);
+    site.world.edit(|cloud| cloud.roll_back(vm));
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.wait(25_000);
+    assert_eq!(send(&mut site), [1]);
+}
+
+#[test]
+fn a_member_whose_config_has_only_skipped_versions_gives_no_flow_to_one_that_is_unsure() {
+    for is_dated in [false, true] {
+        let mut site = Site::new(true, 1);
+        site.edit_member(0, |it| it.serves_since = meshgate_model::Version(is_dated.into()));
+        let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        site.add_member();
+        site.world.cut(0, true);
+        site.edit_member(0, |it| it.weight = 2);
+        site.edit_member(0, |it| it.weight = 0);
+        site.world.cut(0, false);
+        site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        lose_second_table(&mut site);
+        // The second member's claim leaves a note.
+        site.world.network = Box::new(|it| (usize::from(it.to != 0), false));
+        assert_eq!(receiver(&mut site, &flow), None);
+        site.world.network = Box::new(|_| (1, false));
+        let got = [(); 4].map(|()| receiver(&mut site, &flow));
+        assert!(got.iter().flatten().all(|&it| it == flow.server), "{got:?}");
+        assert!(got[3].is_some() || !is_dated);
+    }
+}
+
+#[test]
+fn a_former_members_stream_never_leaves_by_another_address_and_shuts_no_client_out() {
+    let mut site = Site::new(true, 1);
+    let open = site.callers().map(|(from, to)| site.world.connect(from, to, UDP).unwrap());
+    site.add_member();
+    site.edit_member(0, |it| it.up = false);
+    for _ in 0..20 {
+        for flow in &open {
+            assert_eq!(receiver(&mut site, flow), Some(site.members[1].1.into()));
+            assert_eq!(site.world.send(flow.server, &flow.response), None);
+        }
+        site.world.wait(15_000);
+    }
+    (0..2).for_each(|at| site.edit_member(at, |it| it.up ^= true));
+    assert!(open.iter().all(|it| receiver(&mut site, it) == Some(it.server)));
+}
+
+#[test]
+fn a_member_keeps_the_flows_of_a_run_without_a_name_whose_host_is_silent_two_moves_later() {
+    let mut site = Site::new(true, 2);
+    site.edit_member(0, |it| it.weight = 0);
+    let vm = site.members[1].1;
+    site.world.hosts[2].hypervisor.lacks_hook = true;
+    site.world.move_to(vm, 2);
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.world.hosts[2].kill();
+    for host in [3, 0] {
+        site.world.move_to(vm, host);
+        site.wait(1_000);
+    }
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.wait(21_000);
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+}

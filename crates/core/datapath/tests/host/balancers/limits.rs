@@ -274,7 +274,7 @@ fn a_member_keeps_room_for_what_an_earlier_host_than_its_last_has_yet_to_hand_ov
 
 #[test]
 fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
-    for moves_on in [false, true] {
+    for (moves_on, restarts) in [(false, false), (true, false), (false, true)] {
         let mut site = Site::new(false, 1);
         site.limit(Some(6));
         let old = site.open(5);
@@ -284,6 +284,9 @@ fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
         assert_eq!(site.syns(1), 0, "they may be about to come");
         site.wait(3_000);
         let new = site.open(4);
+        if restarts {
+            site.world.restart(1, Disk::Kept);
+        }
         if moves_on {
             site.world.move_to(site.members[0].1, 2);
         }
@@ -292,6 +295,39 @@ fn connections_that_nobody_has_kept_room_for_come_back_only_within_the_limit() {
         assert_eq!(site.syns(1), 0);
         assert_eq!([old, new].map(|all| site.working(&all)), [2, 4]);
     }
+}
+
+#[test]
+fn a_member_that_is_bound_away_from_its_dead_agent_and_back_returns_only_within_the_limit() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(6));
+    let (old, vm) = (site.open(5), site.members[0].1);
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    let bind = |site: &mut Site, host| {
+        site.world.edit(|cloud| {
+            cloud.bind(vm, host);
+            cloud.runs_on.insert(vm, 0);
+            cloud.rebound.remove(&vm);
+        });
+        site.wait(4_000);
+    };
+    bind(&mut site, 2);
+    let new = site.open(4);
+    bind(&mut site, 0);
+    site.world.restart(0, Disk::Kept);
+    site.wait(3_000);
+    assert_eq!([old, new].map(|all| site.working(&all)), [2, 4]);
+}
+
+#[test]
+fn a_member_keeps_no_room_for_long_for_a_host_that_its_guest_has_left() {
+    let mut site = with_dead_host(2, 20);
+    site.world.move_to(site.members[0].1, 2);
+    site.wait(1_000);
+    site.world.wait(60_000);
+    assert_eq!(site.syns(15), 20);
 }
 
 #[test]
@@ -306,6 +342,7 @@ fn a_pools_only_member_takes_a_full_limit_of_connections_through_quick_moves() {
         assert_eq!(site.world.send(site.client, &syn), None);
         site.world.send_rarp(vm);
         assert_eq!(site.syns(4), 0);
+        assert_eq!(site.traffic(0).active_connections, 4);
     }
     assert!(open.iter().all(|it| site.world.works(it)));
 }
@@ -394,6 +431,23 @@ fn a_member_whose_host_has_missed_its_absence_comes_back_only_within_the_limit()
         site.wait(3_000);
         assert_eq!([old, new].map(|all| site.working(&all)), [2, 4]);
     }
+}
+
+#[test]
+fn a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(6));
+    let old = site.open(5);
+    site.add_member();
+    let backup = site.world.cloud.clone();
+    site.world.hosts[0].kill();
+    site.edit_member(0, |it| it.up = false);
+    let new = site.open(4);
+    crate::patience::restore(&mut site.world, &backup);
+    site.world.restart(0, Disk::Kept);
+    site.wait(3_000);
+    let working = site.working(&old) + site.working(&new);
+    meshgate_testkit::expect_failure("a-limit-after-a-lost-store", || assert_eq!(working, 6));
 }
 
 #[test]

@@ -576,6 +576,7 @@ fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
             assert_eq!(receiver, filter.into());
             world.send(filter, &seen).unwrap()
         };
+        let mut last = None;
         for (kind, answer) in
             [(Kind::tcp("S", 1, 0), Kind::tcp("SA", 7, 2)), (Kind::Udp, Kind::Udp)]
         {
@@ -584,8 +585,12 @@ fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
             assert_eq!(member, members[0].1.into());
             let (client, got) = through_filter(&mut world, member, &seen.reply(answer));
             assert_eq!((client, got.from, got.to), (Party::Outside, call.to, call.from));
+            last = Some(call);
         }
         world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+        let (member, seen) =
+            world.send(Party::Outside, &last.unwrap()).expect("its socket is shut out");
+        assert_eq!(world.send(member, &seen.reply(Kind::Udp)).unwrap().0, Party::Outside);
         assert!(
             world.connect(Party::Outside, PUBLIC, TCP).is_some_and(|it| it.server != filter.into())
         );

@@ -157,6 +157,11 @@ impl Guests {
         self.vms.get(&vm).map_or(Now::ZERO, |it| it.stopped_at)
     }
 
+    /// Whether that guest has changed hosts since it booted.
+    pub fn has_moved(&self, vm: ObjectRef) -> bool {
+        self.vms.get(&vm).is_some_and(|it| it.moved_at.is_some())
+    }
+
     pub fn open(
         &mut self,
         call: (Party, SocketAddrV4, Protocol),
