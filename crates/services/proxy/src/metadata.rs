@@ -190,15 +190,14 @@ async fn answer<'a, T, F: Future<Output = Outcome>>(
         for (number, server) in servers.in_order() {
             let began = Instant::now();
             let outcome = ask(server).await;
-            let is_answer = matches!(outcome, Outcome::Answer(_));
+            let is_answer = matches!(&outcome, Outcome::Answer(reply)
+                if ![StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT].contains(&reply.status()));
             let took = if is_answer { began.elapsed() } else { Duration::MAX };
             servers.note(number, took);
             match outcome {
                 Outcome::Answer(reply) => {
-                    let has_failed = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT]
-                        .contains(&reply.status());
                     servers.prefer(match took {
-                        _ if has_failed => number + 1,
+                        _ if !is_answer => number + 1,
                         _ if took >= SLOW_TIME => servers.quicker_than(number, took),
                         _ => number,
                     });
