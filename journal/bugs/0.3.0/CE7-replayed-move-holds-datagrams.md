@@ -1,13 +1,14 @@
-# CE7: a restarted gateway dropped datagrams for a move that was long over
+# CE7: a restarted gateway dropped datagrams for a move that was long over (open)
 
-**Found by** an outside test of [K12's fix](K12-answers-follow-a-floating-ip.md), whose regression it was.
+**Found by** an outside test of [K12's fix](K12-answers-follow-a-floating-ip.md), whose regression it is.
 
 **How it showed.** A floating IP had once moved. A gateway restarted beside one that was dead or ran 0.3.0, and dropped about 100 datagrams of an open flow.
 
 **Cause.** It met the move in its config log, and held the address for 0.5 s as for a new one.
 
-**Fix.** It still asks about such a move, in its first round of probes, but holds nothing. The test of a restarted gateway's orphans now lets that round run first.
+**A failed attempt,** in b1d06d5d, held nothing for a move in the log. That ended the drops, but an answer to the former VM could then pass just after the gateway's start.
+`a_gateway_that_has_missed_the_word_gives_a_floating_ips_next_vm_no_answer` had to be given 100 ms for it. That trades a drop for a wrong delivery, so both changes were undone.
 
-**Tests.** `a_gateway_that_restarts_beside_a_dead_one_holds_nothing_for_an_old_move`, and the case CE7.
+**Not attempted.** The gateway could stay withdrawn until those holds have ended.
 
-**Cost.** An answer to the former VM can pass in the round trip after a gateway's start.
+**Test.** The case CE7 is expected to fail.

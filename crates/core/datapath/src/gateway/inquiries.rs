@@ -59,7 +59,6 @@ pub(super) struct Page {
 #[derive(Debug)]
 struct Inquiry {
     since: Time,
-    holds_until: Time,
     ask_at: Time,
     /// The gateways that have yet to list all, each with its last list and the pages of that so far.
     awaited: BTreeMap<HostId, (Time, Vec<u32>)>,
@@ -77,7 +76,7 @@ impl Inquiries {
     /// Whether datagrams to that address must wait for a list.
     pub fn holds(&self, address: IpAddr, now: Time) -> bool {
         let all = self.0.range(Loss { address, port: ObjectRef::default() }..);
-        all.take_while(|it| it.0.address == address).any(|(_, it)| now < it.holds_until)
+        all.take_while(|it| it.0.address == address).any(|(_, it)| now < it.since + LONGEST_HOLD)
     }
 
     fn hear(&mut self, from: HostId, page: &Page) {
@@ -138,11 +137,7 @@ impl Gateway {
             let others = self.config.gateways.keys().filter(|&&it| Some(it) != me);
             let awaited = BTreeMap::from_iter(others.map(|&it| (it, Default::default())));
             if !awaited.is_empty() && self.inquiries.0.len() < MAX_INQUIRIES {
-                // A move in the log may be long over, and the address in steady use.
-                let holds_until = if self.is_current { now + LONGEST_HOLD } else { Time::ZERO };
-                self.inquiries
-                    .0
-                    .insert(loss, Inquiry { since: now, holds_until, ask_at: now, awaited });
+                self.inquiries.0.insert(loss, Inquiry { since: now, ask_at: now, awaited });
             }
             if self.is_current {
                 self.pages_of(loss, now).iter().for_each(|it| self.tell_gateways(it, sink));

@@ -105,14 +105,7 @@ fn a_gateway_that_has_missed_the_word_gives_a_floating_ips_next_vm_no_answer() {
             |world| world.network = Box::new(|it| (usize::from(it.from.min(it.to) < HOSTS), false)),
             |_| {},
         ),
-        (
-            |_| {},
-            |world| {
-                // Its first round of probes comes before the outside learns that it is back.
-                world.gateways[1].restart(world.now);
-                run_gateways(world, 100);
-            },
-        ),
+        (|_| {}, |world| world.gateways[1].restart(world.now)),
     ];
     for (case, (before, after)) in faults.into_iter().enumerate() {
         let mut world = World::new();
@@ -162,16 +155,6 @@ fn a_floating_ip_that_is_on_two_ports_for_a_moment_gives_neither_the_others_answ
             assert!(arrival.is_none_or(|it| it.0 == vm.into()), "{tenants:?}");
         }
     }
-}
-
-#[test]
-fn a_gateway_that_restarts_beside_a_dead_one_holds_nothing_for_an_old_move() {
-    let (mut world, ..) = calls_before_a_move(UDP, |_| {});
-    let stream = world.connect(Party::Outside, "198.19.0.1:53", UDP).unwrap();
-    world.wait(4_000);
-    world.gateways[1].is_dead = true;
-    world.gateways[0].restart_with_record(world.now);
-    assert!(world.client_speaks(&stream));
 }
 
 #[test]
