@@ -9,3 +9,8 @@
 The simulator's check of verdicts has been tried on two planted bugs. Of 300 seeds, 1 failed when receivers ignored objections, and 14 when they did not check a stale sender.
 
 With the longer wait, `migration_storm_with_gateways` now lasts until a flow that nobody has any more [gets a new port](../../../docs/known-issues.md#a-new-public-port-after-3-minutes-of-drops). The check says so, and was not loosened.
+
+Two tests on real kernels followed the fixes.
+
+- `a_port_reaches_only_promiscuous_ports_and_its_own_community` waited for the receiver's host to count a drop. The sender's host now leaves that receiver out, so the test waits for the datagram itself.
+- `a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state` demanded that no SYN leaves after a restore has erased a move. The erased host now hands its whole table back, and TCP rightly works. The test kills that host first, and demands the same as before.
