@@ -17,3 +17,15 @@ The first set's p99 was lost to a faulty print-out. In the second set's first pa
 
 One run of dac066d1, on another such machine, passed with a p99 of 40 ms, a first try of 100%, and 816 µs for a connection.
 One of 36fdad74, which has the claims for balanced UDP, passed with a p99 of 51 ms.
+
+## The later fixes
+
+0.3.0 and b25c1cf7 ran alternately in the same way. All six runs passed. The hypervisor stole at most 0.17 cores.
+
+| | 0.3.0 (c08b6639) | b25c1cf7 |
+|---|---|---|
+| p99 time to effect, ms | 94; 64; 40 | 73; 51; 146 |
+| CPU per connection, µs | 946; 893; 786 | 990; 878; 874 |
+
+The ranges overlap, so three pairs show no difference. As in the earlier set, the worst p99 is the new code's, and is not traced.
+These VMs are emulated, so the second system call for each TAP frame (K62) is not in these figures.

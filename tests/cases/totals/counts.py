@@ -53,4 +53,19 @@ def rolled_back():
     return shown != [CALLS] * 3, f"of {CALLS} connections, it shows {shown} before, during and after the rollback"
 
 
-play(rolled_back)
+def deleted_listener():
+    """One of a balancer's two listeners is deleted. In the control it is set down."""
+    it = Served()
+    other = it.balancer.serve(81, [member.ip for member in it.members], 8080)
+    lb.settle()
+    it.call(81)
+    before = it.read()
+    if rig.CONTROL:
+        other.set_listener(admin_state_up=False)
+    else:
+        other.request("DELETE", f"listeners/{other.listener}")
+    after = it.read()
+    return after < before, f"the balancer had {before} connections in all, and now has {after}"
+
+
+play(rolled_back, deleted_listener)
