@@ -4,3 +4,4 @@
 - **Seen:** After the whole switch-over, other VMs could not reach a balancer's floating IP, and the outside could forge it.
 - **Cause:** [R1's fix](R1-gaps-in-moving-in.md) counted an amphora as a running VM, and waited for it to become active here.
 - **Fix:** That fix is taken back.
+- **Test:** the case CG1.

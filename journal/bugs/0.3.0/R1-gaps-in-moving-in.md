@@ -13,7 +13,7 @@ A route for each address would have made a loop with the border router whenever 
 
 **Weighed.** Marking every imported router, or passing every address without a running VM. The outside could then forge the addresses of an idle project for ever.
 
-**Why it was taken back.** An outside test of it found [a leak](CG1-amphora-keeps-a-router-on-neutron.md), and the old bug only drops. It also missed a router whose VMs are all on subports, and `import --undo` of one project (CG4).
+**Why it was taken back.** An outside test of it found [a leak](CG1-amphora-keeps-a-router-on-neutron.md), and the old bug only drops. It also missed a router whose VMs are all on subports, and `import --undo` of one project ([CG4](CG4-routers-that-the-import-did-not-mark.md)).
 
 **Test.** The case R1, which is expected to fail.
 
