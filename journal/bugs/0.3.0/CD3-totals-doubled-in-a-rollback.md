@@ -1,8 +1,7 @@
-# CD3 and CD4. A load balancer's totals doubled in a rollback
+# CD3. A load balancer's totals doubled in a rollback
 
 - **Found by** an outside test of [the fix for K20](K20-totals-fall.md).
 - **Seen:** with its members' hosts back on 0.3.0, it showed 60 of 30 connections.
 - **Cause:** a regression. Such a host names no meters, so its sum was added to its own saved ones.
 - **Fix:** only what the sum has beyond those is added.
 - **Test:** the case CD3.
-- **CD4:** a load balancer's totals are those of its present listeners, and fall when one is deleted. That was not changed, and the manual now says it.

@@ -1,11 +1,12 @@
 //! A listener's totals, as far as any server has shown them.
 //!
 //! Hosts count in memory, and may fall silent, reboot or lose the project. So a server saves what it has read before
-//! it answers, and no later answer is lower.
+//! it answers, and no later answer is lower. Those of deleted listeners are added up under their load balancer's key.
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{HostId, ObjectRef, Transaction};
+use meshgate_model::{HostId, Id, ObjectRef, Transaction};
+use meshgate_neutron::state::lbaas::Listener;
 use meshgate_schema::Schema;
 use meshgate_wire::admin::{ListenerMeter, Traffic};
 
@@ -20,6 +21,9 @@ pub(crate) struct Totals {
     /// The others by their ids, each with its highest reading.
     #[schema(2)]
     meters: BTreeMap<u64, (HostId, Counts)>,
+    /// A listener's, which keeps these once that is deleted.
+    #[schema(3)]
+    balancer: Option<Id>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
@@ -90,19 +94,30 @@ impl View {
         Traffic { active_connections: sum.active_connections, ..rest.traffic() }
     }
 
-    /// The totals of `listeners`, and what must be saved before they are shown. The hosts were asked after the view
+    /// The totals `of` a listener or a load balancer that has these `listeners`, and what must be saved before they are shown. The hosts were asked after the view
     /// `before`. `None` if they must be asked again, because one of those meters may have been counted as ended since.
     pub fn add_up(
         &self,
         before: &Self,
-        listeners: &[ObjectRef],
+        (of, listeners): (ObjectRef, &[ObjectRef]),
         readings: &[(HostId, ListenerMeter)],
     ) -> Option<(Traffic, Transaction)> {
         let mut by_listener = BTreeMap::<_, Vec<_>>::new();
         readings.iter().for_each(|it| by_listener.entry(it.1.listener).or_default().push(it));
         let mut transaction = Transaction { basis: self.revision, ..Transaction::default() };
         let (mut sum, none) = (Traffic::default(), Totals::default());
-        for &listener in listeners {
+        let tenant = self.tenant(of.tenant);
+        let balancer_of =
+            |it: ObjectRef| Some((it, tenant?.get::<Listener>(it.id)?.object.balancer));
+        let listeners = BTreeMap::from_iter(listeners.iter().copied().filter_map(balancer_of));
+        let all =
+            self.totals.range(ObjectRef { id: Id(0), ..of }..=ObjectRef { id: Id(u64::MAX), ..of });
+        for (key, totals) in all.filter(|it| !listeners.contains_key(it.0)) {
+            if *key == of || totals.balancer == Some(of.id) {
+                sum = sum.plus(totals.sum());
+            }
+        }
+        for (&listener, &balancer) in &listeners {
             let [before, saved] =
                 [before, self].map(|it| it.totals.get(&listener).unwrap_or(&none));
             let mut totals = Some(saved).filter(|it| it.ended == before.ended)?.clone();
@@ -114,16 +129,38 @@ impl View {
             if totals != *saved && self.space.admit_admin().is_ok() {
                 let key = GlobalKey::Totals(listener);
                 transaction.global_guards.push(key.holding(self.totals.get(&listener)));
+                totals.balancer = Some(balancer);
                 transaction.globals.push(key.holding(Some(&totals)));
             }
+        }
+        // Or a key could come back that has been added to its balancer's meanwhile.
+        if let Some(&id) = listeners.values().next() {
+            let balancer = ObjectRef { id, ..of };
+            let key = GlobalKey::Totals(balancer);
+            transaction.global_guards.push(key.holding(self.totals.get(&balancer)));
         }
         Some((sum, transaction))
     }
 
-    /// The keys of those whose listeners are gone.
-    pub(crate) fn stray_totals(&self) -> impl Iterator<Item = GlobalKey> {
-        let is_gone =
-            |it: &&ObjectRef| self.tenant(it.tenant).is_none_or(|of| of.resource(it.id).is_none());
-        self.totals.keys().filter(is_gone).map(|&it| GlobalKey::Totals(it))
+    /// Deletes at `most` so many keys of what is gone. A load balancer that stays inherits its listeners'.
+    pub(crate) fn sweep_totals(&self, most: usize) -> Transaction {
+        let exists =
+            |it: &ObjectRef| self.tenant(it.tenant).is_some_and(|of| of.resource(it.id).is_some());
+        let mut sweep = Transaction { basis: self.revision, ..Transaction::default() };
+        let mut heirs = BTreeMap::new();
+        for (&gone, totals) in self.totals.iter().filter(|it| !exists(it.0)).take(most) {
+            sweep.global_guards.push(GlobalKey::Totals(gone).holding(Some(totals)));
+            sweep.globals.push(GlobalKey::Totals(gone).deleted());
+            if let Some(heir) = totals.balancer.map(|id| ObjectRef { id, ..gone }).filter(exists) {
+                let saved = || self.totals.get(&heir).cloned().unwrap_or_default();
+                let Totals { ended, .. } = heirs.entry(heir).or_insert_with(saved);
+                *ended = ended.with(Counts::of(totals.sum()), u64::saturating_add);
+            }
+        }
+        for (heir, totals) in heirs {
+            sweep.global_guards.push(GlobalKey::Totals(heir).holding(self.totals.get(&heir)));
+            sweep.globals.push(GlobalKey::Totals(heir).holding(Some(&totals)));
+        }
+        sweep
     }
 }

@@ -25,6 +25,7 @@ mod sharing;
 mod store;
 mod stranded;
 mod terms;
+mod totals;
 mod upgrades;
 mod witnesses;
 mod work;

@@ -21,6 +21,8 @@ const SAVED_BYTES_PER_S: f64 = (1 << 20) as f64;
 /// What a request that [needs them](meshgate_neutron::Request::needs_statistics) reads from the store.
 #[derive(Deserialize)]
 struct Sources {
+    /// The listener or the load balancer.
+    of: Uuid,
     hosts: Vec<HostId>,
     listeners: Vec<Uuid>,
 }
@@ -34,16 +36,17 @@ struct Survey {
 
 /// Replaces those sources by their sum.
 pub async fn gather(server: &Server, caller: &Caller, read: Response) -> Result<Response, Error> {
-    let Ok(Sources { hosts, listeners }) = serde_json::from_slice(&read.body) else {
+    let Ok(Sources { of, hosts, listeners }) = serde_json::from_slice(&read.body) else {
         return Ok(read);
     };
     let gathering = async {
         let _turn = server.surveys.enter(caller.project.clone()).await;
         loop {
             let before = server.engine.current().await?;
+            let of = before.locate(of).ok_or_else(Error::no_such_path)?;
             let listeners = Vec::from_iter(listeners.iter().filter_map(|&it| before.locate(it)));
             let Survey { readings, unsaved } = survey(server, &before, &hosts, &listeners).await?;
-            if let Some(totals) = save(server, &before, &listeners, &readings).await? {
+            if let Some(totals) = save(server, &before, (of, &listeners), &readings).await? {
                 return Ok::<_, Error>(totals.plus(unsaved));
             }
         }
@@ -86,12 +89,12 @@ async fn survey(
 async fn save(
     server: &Server,
     before: &View,
-    listeners: &[ObjectRef],
+    sources: (ObjectRef, &[ObjectRef]),
     readings: &[(HostId, ListenerMeter)],
 ) -> Result<Option<Traffic>, Error> {
     loop {
         let view = server.engine.current().await?;
-        let Some((totals, transaction)) = view.add_up(before, listeners, readings) else {
+        let Some((totals, transaction)) = view.add_up(before, sources, readings) else {
             return Ok(None);
         };
         if transaction.globals.is_empty() {

@@ -156,6 +156,6 @@ fn sources(View { tenant, .. }: View<'_>, id: Id, _: &str) -> Result<Value> {
     let listeners = own.unwrap_or_else(|| children(tenant, id, Kind::Listener));
     let hosts = BTreeSet::from_iter(tenant.all::<Port>().flat_map(|it| it.1.object.own_hosts()));
     Ok(
-        json!({"hosts": hosts, "listeners": Vec::from_iter(listeners.into_iter().map(|it| tenant.uuid(it)))}),
+        json!({"of": tenant.uuid(id), "hosts": hosts, "listeners": Vec::from_iter(listeners.into_iter().map(|it| tenant.uuid(it)))}),
     )
 }

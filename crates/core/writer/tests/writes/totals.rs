@@ -1,0 +1,59 @@
+//! A load balancer's totals never fall, and count nothing twice.
+
+use meshgate_model::{HostId, Outcome, Transaction};
+use meshgate_wire::admin::{ListenerMeter, Traffic};
+use serde_json::{Value, json};
+use uuid::Uuid;
+
+use crate::rig::*;
+
+fn make(rig: &mut Rig, kind: &str, fields: Value) -> Uuid {
+    let made = rig.call("red", "POST", &format!("lbaas/{kind}s"), json!({kind: fields}));
+    made["id"].as_str().unwrap().parse().unwrap()
+}
+
+fn delete(rig: &mut Rig, path: &str) {
+    let deletion = write("red", "DELETE", &format!("lbaas/{path}"), Value::Null, None);
+    assert_eq!(rig.run(0, deletion).response.status, 204);
+}
+
+/// A host has counted 10 connections for each listener.
+fn read(rig: &mut Rig, of: Uuid, listeners: &[Uuid]) -> (u64, Transaction) {
+    rig.feed(0);
+    let view = rig.servers[0].cache.view();
+    let totals = Traffic { total_connections: 10, ..Traffic::default() };
+    let objects = Vec::from_iter(listeners.iter().map(|&it| view.locate(it).unwrap()));
+    let meter = |&listener| (HostId(1), ListenerMeter { id: 7, listener, totals });
+    let readings = Vec::from_iter(listeners.iter().map(meter));
+    let (sum, save) = view.add_up(view, (view.locate(of).unwrap(), &objects), &readings).unwrap();
+    (sum.total_connections, save)
+}
+
+/// Returns how many keys are left.
+fn sweep(rig: &mut Rig) -> usize {
+    (0..64).for_each(|_| rig.keep_up());
+    rig.store.snapshot().globals.iter().filter(|it| it.0.starts_with("totals/")).count()
+}
+
+#[test]
+fn a_balancer_keeps_the_totals_of_its_deleted_listeners() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.confirm(&GATEWAYS);
+    let (network, _) = rig.routed_network("red");
+    let [balancer, other] =
+        [(); 2].map(|()| make(rig, "loadbalancer", json!({"vip_network_id": network})));
+    for round in 1..=3 {
+        let fields = json!({"loadbalancer_id": balancer, "protocol": "TCP", "protocol_port": 80});
+        let listener = make(rig, "listener", fields);
+        let (shown, save) = read(rig, balancer, &[listener]);
+        assert!(matches!(rig.store.commit(&save), Outcome::Saved(_)));
+        assert_eq!([shown, read(rig, listener, &[listener]).0], [10 * round, 10]);
+        delete(rig, &format!("listeners/{listener}"));
+        assert_eq!(read(rig, balancer, &[]).0, shown);
+        assert_eq!(sweep(rig), 1);
+        assert_eq!(rig.store.commit(&save), Outcome::Conflict, "a paused server's");
+        assert_eq!([read(rig, balancer, &[listener]).0, read(rig, other, &[]).0], [shown, 0]);
+    }
+    delete(rig, &format!("loadbalancers/{balancer}"));
+    assert_eq!(sweep(rig), 0);
+}
