@@ -273,7 +273,7 @@ pub trait Claims {
     /// Gives up such an address. One that `was_reachable` from the outside goes into quarantine.
     fn release_ipv6(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool);
 
-    /// Why the project of this tenant may not yet have what another has given up, if so.
+    /// Why the project of this tenant may not yet have what another has given up, if so. A host comes before a quarantine.
     fn withheld(&self, _what: Reusable<'_>, _project: TenantId) -> Option<Withheld> {
         None
     }
@@ -439,4 +439,6 @@ pub enum ClaimError {
     OverQuota(Option<Duration>),
     /// The store was restored from a backup, and all addresses rest for this much longer.
     Restored(Duration),
+    /// The store has lost changes, and a host may still have any address for a forgotten port.
+    Forgotten,
 }

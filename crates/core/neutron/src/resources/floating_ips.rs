@@ -72,10 +72,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let address = fields.optional("floating_ip_address", Field::ipv4)?;
     let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address, owner: "network:floatingip" };
-    // A port on the external network may have had any address.
-    if let Some(why) = edit.claims.awaits_restore() {
-        return Err(Error::conflict("IpAddressGenerationFailure", why.explain(call.caller)));
-    }
     let public = external.claim(edit, call.caller, id, wish)?;
     edit.put(
         id,
@@ -145,6 +141,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
         return Ok(());
     }
     require_no_forwardings(edit, id)?;
+    ports::reserved::check_first_use(edit, id, call.caller)?;
     require_no_translation(&holder, floating.public, association)?;
     let holder = is_remote.then(|| holder.into_owned());
     disassociate(edit, id)?;

@@ -58,6 +58,7 @@ pub static FORWARDINGS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let floating_ip = call.under.ok_or_else(Error::no_such_path)?;
     let (port, forward) = read(edit, floating_ip, None, call.fields)?;
+    super::ports::reserved::check_first_use(edit, floating_ip, call.caller)?;
     add(
         edit,
         id,

@@ -240,6 +240,11 @@ impl External {
                  can come for whoever used them since. {}",
                 retry(wait)
             )),
+            ClaimError::Forgotten => refuse(
+                " The cloud was restored, and a host may still serve another project's VM at any \
+                 address. Try again once that host has caught up, or is retired."
+                    .into(),
+            ),
             ClaimError::OverQuota(wait) => {
                 let message = format!(
                     "Quota exceeded for resources: ['public_address']. It counts floating IPs, \

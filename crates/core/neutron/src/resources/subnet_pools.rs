@@ -312,7 +312,10 @@ fn explain(refusal: ClaimError, pool: uuid::Uuid) -> Error {
                            would be exceeded. Its deleted subnets count while they are in quarantine.";
             return Error::conflict("SubnetPoolQuotaExceeded", message);
         }
-        ClaimError::Taken | ClaimError::Unconfirmed | ClaimError::Exhausted(None) => String::new(),
+        ClaimError::Taken
+        | ClaimError::Unconfirmed
+        | ClaimError::Forgotten
+        | ClaimError::Exhausted(None) => String::new(),
         ClaimError::Resting(wait)
         | ClaimError::Exhausted(Some(wait))
         | ClaimError::Restored(wait) => format!(

@@ -150,8 +150,11 @@ impl<'a> Addresses<'a> {
     }
 
     fn check_restore(&self) -> Result<(), ClaimError> {
-        let wait = self.context.view.rest_left_after_restore();
-        wait.map_or(Ok(()), |wait| Err(ClaimError::Restored(wait)))
+        if let Some(wait) = self.context.view.rest_left_after_restore() {
+            return Err(ClaimError::Restored(wait));
+        }
+        // A port on the external network may have had any address.
+        self.awaits_restore().map_or(Ok(()), |_| Err(ClaimError::Forgotten))
     }
 
     fn check_wanted(
@@ -373,6 +376,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn claim_ipv6(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError> {
+        self.check_restore()?;
         self.facts.get_mut().use_external_network();
         let withheld = |address| {
             let wait = self.withheld(Reusable::Public(address), request.project)?;
@@ -421,11 +425,10 @@ impl Claims for Addresses<'_> {
             Reusable::Public(address) => self.prefixes.rest_left(address, project),
             _ => None,
         };
-        if let Some(wait) = resting.chain(claimed).max() {
-            return Some(Withheld::Resting(wait));
-        }
         let hosts = others.iter().flat_map(|(key, it)| view.hosts_without(key, it));
-        let (host, name) = hosts.min_by_key(|&(id, _)| view.is_present(id))?;
+        let Some((host, name)) = hosts.min_by_key(|&(id, _)| view.is_present(id)) else {
+            return resting.chain(claimed).max().map(Withheld::Resting);
+        };
         self.awaits_host.update(|it| it || view.is_present(host));
         Some(Withheld::ByHost(name.to_owned()))
     }

@@ -157,9 +157,6 @@ impl<'a> Prefixes<'a> {
         let Ipv6Request { subnet, pools, wanted, project, .. } = *request;
         let (view, key) =
             (self.context.view, |address: IpAddr| (Some(subnet), IpNet::from(address)));
-        if let Some(wait) = view.rest_left_after_restore() {
-            return Err(ClaimError::Restored(wait));
-        }
         let is_own = |claim: &Claim| claim.release().is_some_and(|(by, _)| by.tenant == project);
         let wait = |claim: &Claim| claim.release().map(|(by, at)| view.rest_left(by.writer(), at));
         let size = |pool: &Pool| (number_of(pool.end) - number_of(pool.start)).saturating_add(1);

@@ -301,6 +301,12 @@ fn a_host_that_knows_that_a_vm_has_left_it_withholds_nothing() {
 
 /// As `meshgate restore` does it over a store that has lost nothing.
 fn restore(rig: &mut Rig, backup: &Store) {
+    begin_restore(rig, backup);
+    (0..9).for_each(|_| hear(rig, &OTHER));
+}
+
+/// Its quarantine has only just begun.
+fn begin_restore(rig: &mut Rig, backup: &Store) {
     let old = rig.store.snapshot();
     rig.store = backup.clone();
     rig.store.revision = old.revision;
@@ -309,7 +315,7 @@ fn restore(rig: &mut Rig, backup: &Store) {
         assert!(matches!(rig.store.commit(&write), Outcome::Saved(_)));
     }
     rig.servers[0] = rig.boot(0);
-    (0..10).for_each(|_| hear(rig, &OTHER));
+    hear(rig, &OTHER);
 }
 
 #[test]
@@ -518,6 +524,84 @@ fn a_wiped_store_gives_no_forgotten_guests_address_away() {
             hear(rig, &BOTH);
         }
         assert_eq!(requests(&rig.public).map(|it| run(rig, it).0), [201, 201, 200, 201]);
+    }
+}
+
+fn put(kind: &str, it: &Value, changes: Value) -> Write {
+    let path = format!("{kind}s/{}", it["id"].as_str().unwrap());
+    write("admin", "PUT", &path, json!({kind: changes}), None)
+}
+
+fn pair(port: &Value, address: &Value) -> Write {
+    put("port", port, json!({"allowed_address_pairs": [{"ip_address": address}]}))
+}
+
+#[test]
+fn a_new_pair_waits_for_the_host_that_has_its_address_for_another_project() {
+    for is_store_lost in [false, true] {
+        let rig = &mut start();
+        let (network, _) = &shared(rig, private());
+        let [own, other] = ["red", "blue"].map(|it| vm(rig, it, network).0);
+        let backup = rig.store.clone();
+        let address = &released(rig, "red", network);
+        if is_store_lost {
+            lose_store(rig, backup);
+        } else {
+            hear(rig, &OTHER);
+            assert_eq!(run(rig, pair(&own, address)).0, 200);
+            assert_eq!(run(rig, pair(&other, &json!("0.0.0.0/0"))).0, 200);
+        }
+        assert_eq!(run_beside_absent_host(rig, pair(&other, address)).0, 409);
+        assert_eq!(run(rig, put("port", &other, json!({"name": "other"}))).0, 200);
+        hear(rig, &BOTH);
+        assert_eq!(run(rig, pair(&other, address)).0, 200);
+    }
+}
+
+#[test]
+fn a_wiped_store_gives_no_router_an_address_until_every_host_has_caught_up() {
+    let rig = &mut start();
+    let backup = rig.store.clone();
+    lose_store(rig, backup);
+    let router = json!({"external_gateway_info": {"network_id": rig.public}});
+    assert_eq!(run_beside_absent_host(rig, post("blue", "router", router.clone())).0, 409);
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, post("blue", "router", router)).0, 201);
+}
+
+#[test]
+fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project() {
+    for (is_store_lost, is_forwarded) in [(false, false), (false, true), (true, false)] {
+        let rig = &mut start();
+        let (public, network) = (rig.public.clone(), rig.create("blue", "network", json!({})));
+        let subnet = json!({"network_id": network, "cidr": "10.0.0.0/24", "ip_version": 4});
+        let subnet = json!({"subnet_id": rig.create("blue", "subnet", subnet)});
+        let router = json!({"external_gateway_info": {"network_id": public}});
+        let router = rig.create("blue", "router", router);
+        rig.call("blue", "PUT", &format!("routers/{router}/add_router_interface"), subnet);
+        let heir = rig.create("blue", "port", json!({"network_id": network}));
+        let (_, spare) =
+            run(rig, post("blue", "floatingip", json!({"floating_network_id": public})));
+        let backup = rig.store.clone();
+        delete(rig, "floatingip", &spare);
+        (0..10).for_each(|_| hear(rig, &BOTH));
+        let (_, former) = run(rig, port("red", &public, Some(&spare["floating_ip_address"])));
+        assert_eq!(run(rig, put("port", &former, json!({"binding:host_id": "host-0"}))).0, 200);
+        if is_store_lost {
+            lose_store(rig, backup);
+        } else {
+            begin_restore(rig, &backup);
+        }
+        let path = format!("floatingips/{}/port_forwardings", spare["id"].as_str().unwrap());
+        let forwarding = json!({"port_forwarding":
+            {"internal_port_id": heir, "internal_port": 80, "external_port": 80}});
+        let request = || match is_forwarded {
+            true => write("blue", "POST", &path, forwarding.clone(), None),
+            false => put("floatingip", &spare, json!({"port_id": heir})),
+        };
+        assert_eq!(run_beside_absent_host(rig, request()).0, 409);
+        hear(rig, &BOTH);
+        assert!(run(rig, request()).0 < 300);
     }
 }
 

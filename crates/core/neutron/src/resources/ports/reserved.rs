@@ -1,12 +1,14 @@
 //! Free addresses and MACs that a project may not have, because they are still in use for another.
 
+use std::net::IpAddr;
+
 use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 
 use crate::{
     Caller, Edit, Error, Reusable, Withheld,
     http::Result,
     resources::public,
-    state::{Key, Network, Port, Subnet},
+    state::{FloatingIp, Key, Network, Port, PortForwarding, Subnet},
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
@@ -73,24 +75,49 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     };
     let (had, mut macs) = (old.map(macs).unwrap_or_default(), macs(port));
     macs.retain(|it| !had.contains(it));
+    let mut pairs = Vec::from_iter(port.object.address_pairs.iter().map(|it| it.cidr));
+    pairs.retain(|&new| {
+        old.is_none_or(|it| it.object.address_pairs.iter().all(|it| it.cidr != new))
+    });
     let project = port.object.project();
-    if !(new.is_empty() && macs.is_empty())
+    if !(new.is_empty() && macs.is_empty() && pairs.is_empty())
         && let Some(why) = forgotten(edit, &port.object)
     {
         return Err(Error::conflict("IpAddressGenerationFailure", why.explain(caller)));
     }
+    let tenant = project.guest().unwrap_or(edit.id());
     for mac in macs {
-        let tenant = project.guest().unwrap_or(edit.id());
         let Some(why) = edit.claims.withheld(Reusable::Mac(network, mac), tenant) else { continue };
         let message = format!("The mac address {mac} is still in use. {}", why.explain(caller));
         return Err(Error::conflict("MacAddressInUse", message));
     }
-    for &ip in new {
-        let Some(why) = withheld(edit, project, ip) else { continue };
-        let message = format!("IP address {} is still in use. {}", ip.address, why.explain(caller));
-        return Err(Error::conflict("IpAddressInUse", message));
+    let fixed = new.iter().map(|&&ip| (ip.address, withheld(edit, project, ip)));
+    let single = pairs.iter().filter(|it| **it == it.addr().into()).map(|it| it.addr());
+    let paired = single.map(|it| (it, delivered(edit, Reusable::Private(network, it), tenant)));
+    fixed.chain(paired).try_for_each(|(address, why)| refuse(address, why, caller))
+}
+
+fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
+    let Some(why) = why else { return Ok(()) };
+    let message = format!("IP address {address} is still in use. {}", why.explain(caller));
+    Err(Error::conflict("IpAddressInUse", message))
+}
+
+/// `Some` while a host may deliver it to another project. A quarantine alone does not count.
+fn delivered(edit: &Edit<'_>, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
+    edit.claims.withheld(what, project).filter(|it| matches!(it, Withheld::ByHost(_)))
+}
+
+/// A restore can bring back an unused floating IP that another project's port has had since. It gets no VM meanwhile.
+pub fn check_first_use(edit: &Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    let floating: FloatingIp = edit.copy(id)?;
+    let is_forwarded = edit.naming::<PortForwarding>(id).next().is_some();
+    if floating.association.is_some() || floating.remote.is_some() || is_forwarded {
+        return Ok(());
     }
-    Ok(())
+    let address = floating.public.address.into();
+    let why = delivered(edit, Reusable::Public(address), edit.id());
+    refuse(address, why.or_else(|| edit.claims.awaits_restore()), caller)
 }
 
 /// A restore can bring back a port whose address another project has had since. It gets no new VM or load balancer meanwhile.
@@ -99,7 +126,7 @@ pub fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
     let project = port.object.project().guest().unwrap_or(edit.id());
     let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
     let mut held = addresses.chain([Reusable::Mac(*network, *mac)]);
-    let is_withheld = |it| matches!(edit.claims.withheld(it, project), Some(Withheld::ByHost(_)));
+    let is_withheld = |it| delivered(edit, it, project).is_some();
     if binding.is_none() && (held.any(is_withheld) || forgotten(edit, &port.object).is_some()) {
         let message = "The cloud was restored, and a host may still deliver this port's address to \
                        another project. Try again once that host has caught up, or is retired.";
