@@ -55,8 +55,8 @@ impl Flow {
     /// Whether it is a handshake that a gateway has reported, and in which its VM has sent nothing since.
     #[inline]
     pub fn is_recalled(&self) -> bool {
-        // Anybody can send a SYN, and a refused segment proves nothing either.
-        let bits = self.proto.bits & !(flag::PEER_SYN | flag::CUT);
+        // A refused segment proves nothing.
+        let bits = self.proto.bits & !flag::CUT;
         self.protocol() == protocol::TCP
             && ProtoState { bits, ..self.proto } == ProtoState::default()
     }

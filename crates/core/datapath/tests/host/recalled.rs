@@ -115,6 +115,25 @@ fn a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too() {
     meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || assert!(is_kept));
 }
 
+/// The report may be of a connection that has ended by another gateway, and whose port a lost one has taken since.
+#[test]
+fn a_reported_handshake_lets_nothing_in_until_its_vm_repeats_the_syn() {
+    for loss in LOSSES {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let seen = world.send(vm, &syn).unwrap().1;
+        loss(&mut world, vm);
+        world.wait(2_000);
+        for flags in ["S", "R", "A", "RA", "SA"] {
+            let other = seen.reply(Kind::tcp(flags, 7_000, 9_000));
+            assert!(world.send(Party::Outside, &other).is_none(), "{flags}");
+        }
+        assert_eq!(world.send(vm, &syn).unwrap().1.from, seen.from);
+        assert!(world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499, 100))).is_some());
+    }
+}
+
 #[test]
 fn a_late_table_brings_a_connection_of_which_a_gateway_has_seen_only_the_syn() {
     [false, true].into_iter().for_each(wait_for_a_late_table);
