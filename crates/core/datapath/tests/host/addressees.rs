@@ -1,6 +1,6 @@
 //! A port with port security gets unicast only for its own addresses and pairs.
 
-use meshgate_model::{AddressPair, FixedIp};
+use meshgate_model::{AddressPair, DhcpOption, FixedIp, Mac};
 use meshgate_testkit::ethernet_frame;
 
 use crate::world::*;
@@ -46,4 +46,25 @@ fn a_port_that_inherits_a_next_hops_address_gets_nothing_by_its_route() {
     assert_eq!(world.send(client, &packet), None);
     world.edit(|cloud| cloud.allow_pair(heir, "10.9.0.0/24"));
     assert!(world.send(client, &packet).is_some());
+}
+
+#[test]
+fn a_guest_is_told_of_the_new_mac_of_a_next_hop_that_its_ports_options_name() {
+    let (router, routes) = ((3, vec![10, 0, 0, 9]), (121, vec![24, 10, 9, 0, 10, 0, 0, 9]));
+    for (code, value) in [router, routes] {
+        let mut world = World::new();
+        world.diverts = is_arp;
+        let (client, hop) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.9"));
+        let option = DhcpOption { code, value };
+        world.edit(|cloud| {
+            cloud.port(client).detail.get_or_insert_default().dhcp_options.push(option.clone());
+        });
+        let packet = world.packet(client, "10.9.0.1:7", Kind::Udp).bytes();
+        let (own, gone) = (world.cloud.read(client).mac, Mac([2, 0, 0, 0, 0, 9]));
+        world.send_frame(0, client, ethernet_frame(own, gone, &packet));
+        assert_eq!(world.arrival(), None);
+        let claim = [&world.cloud.read(hop).mac.0[..], &[10, 0, 0, 9]].concat();
+        let is_told = |it: &(Party, Vec<u8>)| it.0 == client.into() && it.1[22..32] == claim;
+        assert!(world.diverted.iter().any(is_told), "option {code}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use meshgate_model::{Mac, has_link_scope};
+use meshgate_model::{Mac, Route, has_link_scope};
 use meshgate_wire::packet::{Arp, ArpOperation};
 
 use super::{Request, Service, dhcp, neighbours};
@@ -14,7 +14,10 @@ use crate::{
         verdict::{SideEffect, Verdict},
     },
     pipeline::View,
-    services,
+    services::{
+        self,
+        dhcp::{Defaults, Lease},
+    },
     tables::unspecified,
 };
 
@@ -44,22 +47,29 @@ pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
     tenant.ports.owner(network, address, length).map(|(_, mac)| mac)
 }
 
-/// The address that a guest resolves to reach `destination`, if it has its subnets' routes.
+/// The address that a guest resolves to reach `destination`, if it has the routes of its lease, or else of its subnets.
 pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<IpAddr> {
     if has_link_scope(destination) {
         return Some(destination);
     }
-    let subnets = view.port.fixed_ips.iter();
-    let subnets = subnets.filter_map(|ip| view.tenant.subnet(ip.subnet, view.port.network));
-    let routes = subnets.flat_map(|subnet| {
-        let default = subnet.gateway.map(|gateway| (IpNet::new_assert(gateway, 0), gateway));
-        // Only DHCPv4 carries routes.
-        let given = subnet.host_routes.into_iter().filter(|it| it.nexthop.is_ipv4());
-        let given = given.map(|route| (route.destination, route.nexthop));
-        default.into_iter().chain(given).chain([(subnet.cidr, destination)])
-    });
-    let routes = routes.filter(|(net, _)| net.contains(&destination));
-    routes.max_by_key(|(net, _)| net.prefix_len()).map(|(_, next)| next)
+    let (port, mut routes) = (view.port, Vec::new());
+    for ip in &port.fixed_ips {
+        let Some(subnet) = view.tenant.subnet(ip.subnet, port.network) else { continue };
+        match Lease::new(port, (ip.address, subnet.clone()), 0, Defaults::default()) {
+            Some(lease) => routes.extend(lease.routes()),
+            None => {
+                let default =
+                    |nexthop| Route { destination: IpNet::new_assert(nexthop, 0), nexthop };
+                routes.extend(subnet.gateway.map(default));
+                // Only DHCPv4 carries routes.
+                routes.extend(subnet.host_routes.iter().filter(|it| it.nexthop.is_ipv4()));
+            }
+        }
+        routes.push(Route { destination: subnet.cidr, nexthop: destination });
+    }
+    let routes = routes.into_iter().filter(|it| it.destination.contains(&destination));
+    let Route { nexthop, .. } = routes.max_by_key(|it| it.destination.prefix_len())?;
+    Some(if nexthop.is_unspecified() { destination } else { nexthop })
 }
 
 /// For a packet that had nowhere to go. If its next hop has another MAC, the guest is told

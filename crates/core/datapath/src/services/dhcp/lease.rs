@@ -1,6 +1,9 @@
 //! What a port is given: its own options, or else its subnet's, or else the operator's.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::{
+    iter,
+    net::{IpAddr, Ipv4Addr},
+};
 
 use ipnet::IpNet;
 use meshgate_model::{DhcpOption, Port, Route, Subnet};
@@ -73,6 +76,23 @@ impl<'a> Lease<'a> {
         address.is_broadcast() || self.subnet.cidr.broadcast() == address
     }
 
+    /// The routes that its guest has by it, besides that to its subnet. The next hop 0.0.0.0 is the link itself.
+    pub fn routes(&self) -> Vec<Route> {
+        let encoded = self.classless_routes();
+        if encoded.is_empty() {
+            return Vec::from_iter(self.default_route());
+        }
+        let mut rest = &encoded[..];
+        Vec::from_iter(iter::from_fn(|| {
+            let length = *rest.split_off_first()?;
+            let given = rest.split_off(..usize::from(length.div_ceil(8)))?;
+            let mut network = [0; 4];
+            network.get_mut(..given.len())?.copy_from_slice(given);
+            let nexthop = <[u8; 4]>::try_from(rest.split_off(..4)?).ok()?.into();
+            Some(Route { destination: IpNet::new(network.into(), length).ok()?, nexthop })
+        }))
+    }
+
     /// The same without what a guest can best do without, and then without any of the host's defaults.
     pub(super) fn shorter(&self) -> [Self; 2] {
         // A default route leads to the proxy too.
@@ -99,14 +119,13 @@ impl<'a> Lease<'a> {
     /// All its other options. An empty one is withheld.
     pub(super) fn settings(&self) -> Vec<(u8, Vec<u8>)> {
         let routers = self.routers();
-        let routes = self.own(option::CLASSLESS_ROUTES).map(Vec::from);
         let mtu = self.own(option::MTU).map_or(self.mtu.to_be_bytes().into(), Vec::from);
         let mut all = vec![
             (option::NETMASK, octets(v4(self.subnet.cidr.netmask()))),
             (option::ROUTER, octets(routers.iter().copied())),
             (option::DNS, octets(self.name_servers())),
             (option::MTU, mtu),
-            (option::CLASSLESS_ROUTES, routes.unwrap_or_else(|| self.routes(routers.first()))),
+            (option::CLASSLESS_ROUTES, self.classless_routes()),
             (option::DOMAIN, self.own(option::DOMAIN).unwrap_or(self.domain().as_bytes()).into()),
         ];
         for DhcpOption { code, value } in self.options {
@@ -162,11 +181,18 @@ impl<'a> Lease<'a> {
         given.clone().copied().chain(services).collect()
     }
 
+    fn default_route(&self) -> Option<Route> {
+        Some(Route { destination: IpNet::default(), nexthop: (*self.routers().first()?).into() })
+    }
+
     /// A client that gets these ignores the router option, so they repeat the default route (RFC 3442).
-    fn routes(&self, router: Option<&Ipv4Addr>) -> Vec<u8> {
+    fn classless_routes(&self) -> Vec<u8> {
+        if let Some(own) = self.own(option::CLASSLESS_ROUTES) {
+            return own.into();
+        }
         let routes = self.listed_routes();
-        let router = router.filter(|_| !routes.is_empty() && !routes.iter().any(is_default));
-        let default = router.map(|&it| Route { destination: IpNet::default(), nexthop: it.into() });
+        let default =
+            self.default_route().filter(|_| !routes.is_empty() && !routes.iter().any(is_default));
         let mut value = Vec::new();
         for route in routes.iter().chain(&default) {
             if let (IpNet::V4(net), Some(nexthop)) = (route.destination, v4(route.nexthop)) {
