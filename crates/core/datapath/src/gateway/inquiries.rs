@@ -65,22 +65,32 @@ struct Inquiry {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Inquiries(BTreeMap<Loss, Inquiry>);
+pub(super) struct Inquiries {
+    open: BTreeMap<Loss, Inquiry>,
+    /// When the holds end that began before the gateway's config was current.
+    early_holds_end: Time,
+}
 
 impl Inquiries {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.open.is_empty()
     }
 
     /// Whether datagrams to that address must wait for a list.
     pub fn holds(&self, address: IpAddr, now: Time) -> bool {
-        let all = self.0.range(Loss { address, port: ObjectRef::default() }..);
+        let all = self.open.range(Loss { address, port: ObjectRef::default() }..);
         all.take_while(|it| it.0.address == address).any(|(_, it)| now < it.since + LONGEST_HOLD)
     }
 
+    /// Whether it may hold an address for a move that is long over, and so drop datagrams that any other gateway would pass.
+    #[inline]
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        !self.is_empty() && now < self.early_holds_end
+    }
+
     fn hear(&mut self, from: HostId, page: &Page) {
-        let Some(Inquiry { awaited, .. }) = self.0.get_mut(&page.loss) else { return };
+        let Some(Inquiry { awaited, .. }) = self.open.get_mut(&page.loss) else { return };
         let Some((list, pages)) = awaited.get_mut(&from).filter(|_| page.count > 0) else { return };
         if std::mem::replace(list, page.made_at) != page.made_at {
             pages.clear();
@@ -92,7 +102,7 @@ impl Inquiries {
             awaited.remove(&from);
         }
         if awaited.is_empty() {
-            self.0.remove(&page.loss);
+            self.open.remove(&page.loss);
         }
     }
 }
@@ -136,32 +146,34 @@ impl Gateway {
             self.orphans.add(&own, now);
             let others = self.config.gateways.keys().filter(|&&it| Some(it) != me);
             let awaited = BTreeMap::from_iter(others.map(|&it| (it, Default::default())));
-            if !awaited.is_empty() && self.inquiries.0.len() < MAX_INQUIRIES {
-                self.inquiries.0.insert(loss, Inquiry { since: now, ask_at: now, awaited });
+            if !awaited.is_empty() && self.inquiries.open.len() < MAX_INQUIRIES {
+                self.inquiries.open.insert(loss, Inquiry { since: now, ask_at: now, awaited });
             }
             if self.is_current {
                 self.pages_of(loss, now).iter().for_each(|it| self.tell_gateways(it, sink));
                 self.ask_about(loss, now, sink);
+            } else {
+                self.inquiries.early_holds_end = now + LONGEST_HOLD;
             }
         }
     }
 
     pub(super) fn repeat_inquiries(&mut self, now: Time, sink: &mut impl GatewaySink) {
-        self.inquiries.0.retain(|_, it| now < it.since + DATAGRAM_IDLE);
-        let due = self.inquiries.0.iter().filter(|(_, it)| it.ask_at <= now);
+        self.inquiries.open.retain(|_, it| now < it.since + DATAGRAM_IDLE);
+        let due = self.inquiries.open.iter().filter(|(_, it)| it.ask_at <= now);
         let mut due = Vec::from_iter(due.map(|(&loss, it)| (it.ask_at, loss)));
         due.sort_unstable();
         for (_, loss) in due.into_iter().take(MAX_PER_ROUND) {
             match self.has_seen(loss) {
                 true => self.ask_about(loss, now, sink),
                 // The port has it back.
-                false => _ = self.inquiries.0.remove(&loss),
+                false => _ = self.inquiries.open.remove(&loss),
             }
         }
     }
 
     fn ask_about(&mut self, loss: Loss, now: Time, sink: &mut impl GatewaySink) {
-        let Some(inquiry) = self.inquiries.0.get_mut(&loss) else { return };
+        let Some(inquiry) = self.inquiries.open.get_mut(&loss) else { return };
         inquiry.ask_at = if now < inquiry.since + LONGEST_HOLD { now } else { now + SLOW_REPEAT };
         let known = |&id: &HostId| Some(HostRef { id, tunnel: *self.config.gateways.get(&id)? });
         for to in Vec::from_iter(inquiry.awaited.keys().filter_map(known)) {

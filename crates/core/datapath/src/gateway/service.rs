@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use meshgate_model::{ClearedEpochs, Epoch, HostId};
 
-use super::{Gateway, RestoreState, UplinkState, Withdrawal, health::peering::Silence};
+use super::{
+    Gateway, RestoreState, UplinkState, Withdrawal, health::peering::Silence, queues::millis,
+};
 use crate::DropReason;
 
 impl Gateway {
@@ -82,7 +84,8 @@ impl Gateway {
         }
         let slow = self.slowness.is_withdrawn().then_some(Withdrawal::Slow);
         let kept_less = self.hold_down.gives_way().then_some(Withdrawal::KeptLess);
-        self.health.withdrawal(self.peering.silence, now).or(slow).or(kept_less)
+        let starting = self.inquiries.is_catching_up(millis(now)).then_some(Withdrawal::Starting);
+        self.health.withdrawal(self.peering.silence, now).or(slow).or(kept_less).or(starting)
     }
 
     /// Whether it answers probes without a withdrawal, and so draws traffic.

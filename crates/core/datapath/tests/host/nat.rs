@@ -158,6 +158,24 @@ fn a_floating_ip_that_is_on_two_ports_for_a_moment_gives_neither_the_others_answ
 }
 
 #[test]
+fn a_gateway_that_meets_a_move_in_its_log_invites_no_traffic_while_it_holds_that_address() {
+    for (is_other_dead, wait) in [(true, 500), (false, 100)] {
+        let (mut world, ..) = calls_before_a_move(UDP, |_| {});
+        let stream = world.connect(Party::Outside, "198.19.0.1:53", UDP).unwrap();
+        run_gateways(&mut world, 4_000);
+        world.gateways[1].is_dead = is_other_dead;
+        world.gateways[0].restart_with_record(world.now);
+        for waited in (0..=wait).step_by(100) {
+            let invites = world.gateways[0].gateway.invites_traffic(world.now);
+            world.gateways[0].take_from_outside(&stream.request.bytes(), world.now);
+            let passes = world.arrival().is_some();
+            assert_eq!([invites, passes], [waited == wait; 2], "{is_other_dead} {waited}");
+            run_gateways(&mut world, 100);
+        }
+    }
+}
+
+#[test]
 fn a_dead_gateway_delays_a_floating_ips_datagrams_by_half_a_second() {
     let (mut world, ..) = calls_before_a_move(UDP, |world| world.gateways[1].is_dead = true);
     assert!(world.connect(Party::Outside, "198.19.0.1:22", TCP).is_some());

@@ -107,6 +107,8 @@ pub enum Withdrawal {
     Slow,
     /// It holds back more of a restored store's addresses and ports than other gateways do.
     KeptLess,
+    /// It has just started, and holds a floating IP that its config log shows to have moved.
+    Starting,
     /// Its process is about to end.
     Stopping,
 }
