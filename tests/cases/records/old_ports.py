@@ -3,6 +3,9 @@
 
 A guest with 200 UDP streams is evacuated from a dead host. Its new host reaches no gateway for the first 3 s of the boot.
 Ten seconds after that, the guest opens 200 sockets. The control has no cut.
+
+With `forgotten` there is no cut, but the gateways have rebooted, and the server has sent to the old ports once since the boot.
+In that control the gateways stay up.
 """
 
 import contextlib
@@ -13,7 +16,15 @@ sys.dont_write_bytecode = True
 from common import SERVER, make_lab, need, rig
 
 
+def send_old_stream(lab, old):
+    for seen in old:
+        address, port = seen.split(":")
+        lab.servers[SERVER].sendto(b"old stream", (address, int(port)))
+        time.sleep(0.002)
+
+
 def case():
+    is_forgotten = "forgotten" in sys.argv
     lab = make_lab()
     vm = lab.vm("h0")
     first = [vm.talk("udp", port=20000 + it) for it in range(200)]
@@ -21,8 +32,12 @@ def case():
     lab.reboot("h0")
     vm.stop()
     vm.rebind("h1")
+    if is_forgotten and not rig.CONTROL:
+        for fault in [lab.cloud.reboot(gateway) for gateway in lab.cloud.gateways]:
+            fault.end()
+        time.sleep(5)
     time.sleep(2)
-    cut = not rig.CONTROL and lab.cloud.cut(vm.host, lab.cloud.gateways)
+    cut = not (rig.CONTROL or is_forgotten) and lab.cloud.cut(vm.host, lab.cloud.gateways)
     vm.boot()
     vm.wait_until_active()
     if cut:
@@ -30,12 +45,12 @@ def case():
         cut.end()
         time.sleep(8)
     time.sleep(2)
+    if is_forgotten:
+        send_old_stream(lab, old)
+        time.sleep(0.5)
     second = [vm.talk("udp", port=30000 + it) for it in range(200)]
     new = {need(it.ask(), "no NAT after the boot") for it in second}
-    for seen in old:
-        address, port = seen.split(":")
-        lab.servers[SERVER].sendto(b"old stream", (address, int(port)))
-        time.sleep(0.002)
+    send_old_stream(lab, old)
     time.sleep(1)
     wrong = 0
     for talk in second:

@@ -9,7 +9,7 @@ use meshgate_model::{Epoch, HostTag, Id, Life, Run, RunName, Start, Term, Versio
 use meshgate_schema::Schema;
 
 use super::{Flow, RunTag};
-use crate::time::Time;
+use crate::{recovery::WHOLE_AFTER, time::Time};
 
 /// One run's table, without its flows. Those are the ones that [belong to a run](Flow::belongs_to_run).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
@@ -183,6 +183,14 @@ impl NatTable {
             && !self.is_frozen
             && self.run != UNNAMED
             && self.past.datagrams >= Coverage::Partial
+    }
+
+    /// Whether its guest has booted so lately that flows of the last life may be alive, which this host may lack.
+    pub fn may_lack_last_life(&self, now: Time) -> bool {
+        self.is_booted
+            && self.past == Past::BOOT
+            && self.term_since != Time::ZERO
+            && now < self.term_since + WHOLE_AFTER
     }
 
     /// Whether it has named its parent, and its guest has yet to send a frame. A paused one never does.

@@ -3,7 +3,7 @@
 //! A stage of the pipeline need know none of it. Any flow that it opens and that
 //! [belongs to a run](Flow::belongs_to_run) follows the guest, and is used only while that is right.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddrV4};
 
 use meshgate_model::Port;
 use meshgate_wire::{
@@ -24,6 +24,7 @@ use crate::{
     pipeline::{CtState, FILTERED, FollowUp, Plan, Rejection},
     ports::{Event, LocalPort, Phase},
     time::{Millis, Time},
+    timeouts::SHORT_UDP_PORTS,
 };
 
 /// How a packet has come to a port's pipeline.
@@ -132,6 +133,10 @@ pub fn after(
         }
         Ok(plan) => &plan.ct_state,
         Err(Rejection { reason, follow_up: FollowUp::None }) => {
+            if matches!((reason, source), (DropReason::NoFlow, Source::Peer(it)) if it.source == End::OUTSIDE)
+            {
+                effects.extend(stream_of_last_life(host, local, packet));
+            }
             return hold(host, local, source, *reason, effects);
         }
         Err(Rejection { reason, follow_up: FollowUp::Grow(_) })
@@ -205,6 +210,23 @@ pub fn after(
         Source::Guest(_) | Source::OldHost(..) | Source::Detour => return None,
     };
     hold(host, local, source, refusal, effects).or(Some(refusal.into()))
+}
+
+/// A datagram without a flow may show a flow of the guest's last life, which no node remembers.
+#[cold]
+fn stream_of_last_life(
+    host: &HostView,
+    local: &LocalPort,
+    packet: &Ip<&[u8]>,
+) -> Option<SideEffect> {
+    let tuple = packet.key().reversed();
+    let public = tuple.ipv4().map(|it| SocketAddrV4::new(it.source, it.source_port))?;
+    // DNS has no streams, and relies on a port that nobody else can steer.
+    let is_news = packet.transport() == Transport::Udp
+        && !SHORT_UDP_PORTS.contains(&tuple.destination_port)
+        && local.table()?.may_lack_last_life(host.now)
+        && local.snat_order().would_note_stream((tuple, public));
+    is_news.then_some(SideEffect::Port(local.index(), Event::StrayStream(tuple, public)))
 }
 
 /// Whether a TCP flow is of no run that is known to have the connection, such as the frame's `sender`. The guest may have used

@@ -9,7 +9,7 @@
 use std::{hash::BuildHasher, net::SocketAddrV4};
 
 use foldhash::quality::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use meshgate_wire::packet::{FlowKey, protocol};
 
 use crate::{
@@ -39,6 +39,9 @@ const OPENINGS: usize = 1_792;
 const FEW_OPENINGS: usize = 28;
 const BUSY: u32 = 16;
 
+/// Further streams are not noted.
+const MAX_STREAMS: usize = 3_584;
+
 #[derive(Debug)]
 pub struct PortOrder {
     hasher: FixedState,
@@ -47,6 +50,8 @@ pub struct PortOrder {
     cursors: [Cursor; CURSORS],
     /// By a hash of the server and the public port: the latest, and those before.
     openings: [HashMap<u32, Opening, FixedState>; 2],
+    /// By the same hash: the servers that send to a public port without a flow, perhaps for a socket of the guest's last life.
+    streams: HashSet<u32, FixedState>,
 }
 
 /// What has happened to a TCP connection on a source NAT port.
@@ -91,8 +96,8 @@ impl PortOrder {
     pub fn new(seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
         let cursor = |index| Cursor { next: hasher.hash_one(index) as u32, ..Cursor::default() };
-        let openings = Default::default();
-        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings }
+        let (openings, streams) = Default::default();
+        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings, streams }
     }
 
     /// A number that differs from one agent's process to the next.
@@ -151,6 +156,26 @@ impl PortOrder {
         let opening = self.openings.iter().find_map(|it| it.get(&key));
         let last = opening.and_then(|it| it.accepted.or(it.tried));
         last.is_some_and(|last| clock.wrapping_sub(last).cast_signed() <= 0)
+    }
+
+    /// Whether the server of this tuple has been [seen](Self::note_stream) to send to that port.
+    #[inline]
+    pub fn has_stream(&self, (tuple, public): (FlowKey, SocketAddrV4)) -> bool {
+        !self.streams.is_empty()
+            && tuple.protocol == protocol::UDP
+            && self.streams.contains(&self.key_of(tuple, public))
+    }
+
+    pub fn would_note_stream(&self, stream: (FlowKey, SocketAddrV4)) -> bool {
+        self.streams.len() < MAX_STREAMS && !self.has_stream(stream)
+    }
+
+    pub fn note_stream(&mut self, (tuple, public): (FlowKey, SocketAddrV4)) {
+        self.streams.insert(self.key_of(tuple, public));
+    }
+
+    pub fn forget_streams(&mut self) {
+        self.streams = HashSet::default();
     }
 
     fn key_of(&self, tuple: FlowKey, public: SocketAddrV4) -> u32 {

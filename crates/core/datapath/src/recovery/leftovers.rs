@@ -13,7 +13,7 @@ use super::{
     queries::{Asker, Queries},
 };
 use crate::{
-    conntrack::{Flow, NatKind, NatTable, Past, Side},
+    conntrack::{Flow, NatKind, NatTable, Side},
     effects::{Context, Effect},
     migration::Message,
     time::Time,
@@ -77,12 +77,8 @@ impl Leftovers {
 }
 
 fn scope_for(table: &NatTable, expects_parent: bool, cx: &Context) -> Option<Scope> {
-    let has_just_booted = table.is_booted
-        && table.past == Past::BOOT
-        && table.term_since != Time::ZERO
-        && cx.host.now < table.term_since + WHOLE_AFTER;
     match table.past.term {
         None => (cx.is_activated() && !expects_parent).then_some(Scope::Handshakes),
-        Some(_) => has_just_booted.then_some(Scope::EarlierLives),
+        Some(_) => table.may_lack_last_life(cx.host.now).then_some(Scope::EarlierLives),
     }
 }

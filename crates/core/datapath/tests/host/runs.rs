@@ -347,30 +347,58 @@ fn a_server_that_goes_on_sending_to_the_last_life_reaches_no_other_socket() {
 
 #[test]
 fn an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send() {
-    assert!(!evacuated_guest_gets_an_old_port(|_| {}));
+    assert!(!evacuated_guest_gets_an_old_port(|_| {}, false));
+}
+
+fn restart_gateways(world: &mut World) {
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
 }
 
 #[test]
+fn an_evacuated_guest_gets_no_forgotten_port_to_which_a_server_has_sent_since_its_boot() {
+    assert!(!evacuated_guest_gets_an_old_port(restart_gateways, true));
+}
+
+#[test]
+fn datagrams_to_all_of_a_booted_guests_ports_stop_none_of_its_sockets() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let mut stray = world.connect(vm, SERVER, UDP).unwrap().response;
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    for range in world.cloud.detail(vm).ranges.clone() {
+        for port in range.first..=range.last {
+            stray.to.set_port(port);
+            assert_eq!(world.send(Party::Outside, &stray), None);
+        }
+    }
+    assert!((0..200).all(|_| world.connect(vm, SERVER, UDP).is_some()));
+}
+
+/// Its server is silent from the boot until the new socket has opened.
+#[test]
 fn an_evacuated_guest_gets_no_public_port_that_every_gateway_has_forgotten() {
-    let is_reused = evacuated_guest_gets_an_old_port(|world| {
-        world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
-    });
+    let is_reused = evacuated_guest_gets_an_old_port(restart_gateways, false);
     meshgate_testkit::expect_failure("old-stream-reaches-a-new-socket", || assert!(!is_reused));
 }
 
 /// No host has the last life's table.
-fn evacuated_guest_gets_an_old_port(meanwhile: fn(&mut World)) -> bool {
+fn evacuated_guest_gets_an_old_port(meanwhile: fn(&mut World), server_sends: bool) -> bool {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     let connect = |world: &mut World| {
-        Vec::from_iter((0..200).map(|_| world.connect(vm, SERVER, UDP).unwrap().response.to))
+        Vec::from_iter((0..200).map(|_| world.connect(vm, SERVER, UDP).unwrap().response))
     };
     let old = connect(&mut world);
     world.hosts[0].kill();
     meanwhile(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
     world.boot(vm);
-    connect(&mut world).iter().any(|it| old.contains(it))
+    for datagram in old.iter().filter(|_| server_sends) {
+        assert_eq!(world.send(Party::Outside, datagram), None);
+    }
+    connect(&mut world).iter().any(|new| old.iter().any(|it| it.to == new.to))
 }
 
 /// The names pass that run over. So a later one would lack the flow, and take the guest's answer for a call.
