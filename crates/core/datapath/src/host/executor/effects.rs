@@ -1,6 +1,6 @@
 //! Carries out the side effects of the stages, and the effects of the ports' state machines.
 
-use meshgate_model::{ObjectRef, Version};
+use meshgate_model::{Generation, HostRef, ObjectRef, SplitMix, Version};
 
 use super::Executor;
 use crate::host::{
@@ -145,7 +145,7 @@ impl Executor {
             }
             self.port_event(index, Event::Pull(pull, report), sink);
             let frozen_for = self.ports.find(port).and_then(|it| it.ownership().frozen_for());
-            frozen_for.into_iter().for_each(|to| self.config.learn_departure(port, to, self.now));
+            frozen_for.into_iter().for_each(|to| self.config.learn_binding(port, to, self.now));
         } else if pull.freeze.is_none() {
             let holding = Holding { host: Some(self.config.tag), ..Holding::default() };
             let cursor = Cursor { sync_epoch: 0, time: self.now };
@@ -159,6 +159,20 @@ impl Executor {
                     &Message::Chunk(chunk.into()),
                     sink,
                 );
+            }
+        }
+    }
+
+    /// Any gateway or host of the tenant may know, and any may be dead. So each time it picks others.
+    fn ask_stay(&mut self, port: ObjectRef, since: Generation, sink: &mut dyn Sink) {
+        let (config, mut dice) = (&self.config, SplitMix::new(self.nonces.draw()));
+        let gateways = config.fleet.gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel });
+        let hosts = config.tenant(port.tenant).into_iter().flat_map(|it| it.ports.hosts());
+        let hosts = hosts.map(|it| config.hosts.get(it)).filter(|it| Some(it.id) != config.id());
+        for all in [Vec::from_iter(gateways), Vec::from_iter(hosts)] {
+            if let Some(at) = dice.next_u64().checked_rem(all.len() as u64) {
+                let question = Message::AskStay { since };
+                self.output.state_message(config, all[at as usize], port, &question, sink);
             }
         }
     }
@@ -201,6 +215,8 @@ impl Executor {
                     probe.inspect(|probe| sink.probe_guest(port, probe));
                 }
                 Effect::FollowMove(generation) => self.config.follow_move(port, generation),
+                Effect::FollowRollback(to) => self.config.learn_binding(port, to, self.now),
+                Effect::AskStay(since) => self.ask_stay(port, since, sink),
                 Effect::RetryPackets => self.queues.retry_port(port),
                 Effect::WakeAt(time) => self.wake_ports_at(time),
                 // Last, because the tenant's key may go with it.
