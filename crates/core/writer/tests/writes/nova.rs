@@ -519,6 +519,20 @@ fn a_move_that_has_happened_is_not_called_off_beside_a_relay_that_nobody_hears()
     assert!(vm.record().object.prepared.is_some());
 }
 
+/// The new host is dead, and the guest is off.
+#[test]
+fn a_move_to_a_dead_host_is_called_off_beside_a_dead_relay_although_the_guest_is_off() {
+    let mut vm = Vm::running();
+    vm.prepare("host-1");
+    vm.report("host-0", None);
+    leave(&mut vm, "host-1", true);
+    vm.edit(json!({"binding:host_id": "host-0"}));
+    let prepared = vm.record().object.prepared;
+    meshgate_testkit::expect_failure("a-move-stays-prepared-beside-a-missing-relay", || {
+        assert!(prepared.is_none())
+    });
+}
+
 /// The relay that it hears has no other server, and so says that nobody hears more.
 #[test]
 fn a_host_that_leaves_for_a_server_which_shares_no_relay_with_this_one_is_not_called_down() {
