@@ -49,4 +49,22 @@ def no_fault():
     return silent, f"silent_hosts is {silent}; {metric}; the command exits with {done.returncode}: {done.stdout + done.stderr!r}"
 
 
-play(new_ledger, no_fault)
+def damaged_log():
+    """The billing server restarts with rubbish in addresses.sqlite. In the control it only restarts."""
+    lab = services.Lab(hosts=1)
+    down = lab.cloud.kill("a0")
+    if not rig.CONTROL:
+        folder = f"{lab.cloud.nodes['a0'].disk}/data"
+        services.sh(f"rm {folder}/addresses.sqlite*; seq 9999 > {folder}/addresses.sqlite")
+    down.end()
+    lab.well("a0")
+    red = lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h0")
+    sent = services.send(red)[0]
+    reply = lab.api.judged("GET", "/meshgate/v1/usage?by=project", server="a0")
+    if not reply.ok:
+        return True, f"the bill gets {reply.status}: {reply.body}"
+    billed = {it["project"]: it["outside"]["sent_bytes"] for it in reply.body["rows"]}
+    return billed != {"red": sent}, f"red sent {sent} bytes, and the bill has {billed}"
+
+
+play(new_ledger, no_fault, damaged_log)

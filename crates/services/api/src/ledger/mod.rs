@@ -285,8 +285,8 @@ impl Ledger {
         view: Arc<View>,
         payers: HashMap<Uuid, TenantId>,
     ) -> Result<()> {
-        let find = move |db: &_| {
-            let (mut projects, mut unknown) = (HashMap::new(), Vec::new());
+        let (mut projects, mut unknown) = (HashMap::new(), Vec::new());
+        with_effort(Effort::Heavy, || {
             for port in ports {
                 let of_payer = || Some(view.tenant(*payers.get(&port)?)?.head().project.as_str());
                 match project_of(&view, port).or_else(of_payer) {
@@ -294,10 +294,10 @@ impl Ledger {
                     None => unknown.push(port),
                 }
             }
-            projects.extend(addresses::projects_of_deleted(db, unknown)?);
-            Ok(projects)
-        };
-        let projects = self.addresses.run(find).await?;
+        });
+        // That file's failure must hold up no bill either.
+        let deleted = self.addresses.run(|db| addresses::projects_of_deleted(db, unknown)).await;
+        projects.extend(deleted.unwrap_or_default());
         self.usage.run(move |db| usage::set_projects(db, projects)).await
     }
 

@@ -42,7 +42,8 @@ pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS gaps (name TEXT, since INTEGER, until INTEGER, is_lost INTEGER);
     CREATE TABLE IF NOT EXISTS last_reading AS SELECT NULL AS ms;
     CREATE TABLE IF NOT EXISTS jumps (since INTEGER, until INTEGER);
-    CREATE TABLE IF NOT EXISTS setback (id INTEGER PRIMARY KEY, from_ms INTEGER, to_ms INTEGER, believed_ms INTEGER, was_fast INTEGER, behind_ms INTEGER);
+    CREATE TABLE IF NOT EXISTS setback (id INTEGER PRIMARY KEY, from_ms INTEGER, to_ms INTEGER, believed_ms INTEGER, was_fast INTEGER, behind_ms INTEGER,
+        crossed_ms INTEGER, last_jump INTEGER);
     CREATE TABLE IF NOT EXISTS brought_forward (unit INTEGER, start INTEGER, to_start INTEGER, series INTEGER,
         sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER);
     CREATE TABLE IF NOT EXISTS backdated (hour INTEGER, series INTEGER,

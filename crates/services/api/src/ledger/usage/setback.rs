@@ -1,8 +1,9 @@
 //! What is read after the time of day has gone back. That clock may be slow now, or may have been fast before.
 //!
-//! It may have been fast only if it returns into a time that it had jumped over. What it has filed in the future then
-//! counts for the present. It was slow after all if it jumps forward again by as much. That is then undone, and what was
-//! added to hours that had ended counts for the present, since those may have been billed meanwhile.
+//! It may have been fast only if it returns into a time that it had jumped over, or by as much as it had jumped. What it
+//! has filed in the future then counts for the present. It was slow after all if it jumps forward again by as much. That is
+//! then undone, and what was added to hours that had ended counts for the present, since those may have been billed meanwhile.
+//! A clock that goes back over its own jump was fast and is slow, so it need only make up for the rest.
 
 use anyhow::Result;
 use jiff::Timestamp;
@@ -32,11 +33,15 @@ pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Resu
         "DELETE FROM jumps WHERE until < ?",
         [Unit::Month.kept_since(time.sure).as_millisecond()],
     )?;
-    db.execute("UPDATE setback SET behind_ms = behind_ms - ?", [at - ran - last])?;
-    if at < last {
-        begin(db, reading.time_of_day, last, time)?;
-    } else if !end(db, at, rises)? && at - ran - last > DRIFT_MS {
-        db.execute("INSERT INTO jumps VALUES (?, ?)", [last, at - ran])?;
+    let step = at - ran - last;
+    db.execute("UPDATE setback SET behind_ms = behind_ms - ?", [step])?;
+    // Where the clock would be, but for a step that is still to be explained.
+    let expected =
+        if at < last { last + ran } else { end(db, at, step, rises)?.unwrap_or(last + ran) };
+    if at < expected - ran {
+        begin(db, reading.time_of_day, (expected - ran, ran), time)?;
+    } else if at - expected > DRIFT_MS {
+        db.execute("INSERT INTO jumps VALUES (?, ?)", [expected - ran, at - ran])?;
     }
     let doubted =
         db.query_row("SELECT from_ms FROM setback WHERE NOT was_fast", [], |row| row.get(0));
@@ -47,19 +52,19 @@ pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Resu
 }
 
 /// The new time is believed once it has run for as long as the old one had beyond it.
-fn begin(db: &Connection, now: Timestamp, last: i64, time: Time) -> Result<()> {
+fn begin(db: &Connection, now: Timestamp, (last, ran): (i64, i64), time: Time) -> Result<()> {
     let at = now.as_millisecond();
-    let (is_in_a_jump, jumped): (bool, i64) = db.query_row(
-        "SELECT ifnull(min(since) <= ?1, 0), ifnull(sum(min(until, ?2) - max(since, ?1)), 0)
+    let (is_in_a_jump, jumped, crossed): (bool, i64, i64) = db.query_row(
+        "SELECT ifnull(min(since) <= ?1, 0), ifnull(sum(min(until, ?2) - max(since, ?1)), 0), ifnull(sum(until - since), 0)
          FROM jumps WHERE until > ?1 AND since < ?2",
         [at, last],
         |row| row.try_into(),
     )?;
-    let was_fast = is_in_a_jump && !time.has_gone_back;
+    let was_fast = !time.has_gone_back && (is_in_a_jump || take_back_jump(db, (at, last), ran)?);
     let believed = if was_fast { last - jumped } else { last };
     db.execute(
-        "INSERT OR IGNORE INTO setback VALUES (0, ?1, ?2, ?3, ?4, ?1 - ?2)",
-        (last, at, believed, was_fast),
+        "INSERT OR IGNORE INTO setback SELECT 0, ?1, ?2, ?3, ?4, ?1 + ?5 - ?2, ?6, ifnull(max(rowid), 0) FROM jumps",
+        (last, at, believed, was_fast, ran, crossed),
     )?;
     if !was_fast {
         return Ok(());
@@ -80,6 +85,19 @@ fn begin(db: &Connection, now: Timestamp, last: i64, time: Time) -> Result<()> {
     Ok(())
 }
 
+/// Whether the last jump of that order was as long as this setback. It is moved here, so that it explains no other.
+fn take_back_jump(db: &Connection, (at, last): (i64, i64), ran: i64) -> Result<bool> {
+    let back = last + ran - at;
+    // A restart adds its time to a jump, and takes it from a setback.
+    let longest = back + DRIFT_MS + back / 10;
+    let moved = db.execute(
+        "UPDATE jumps SET since = ?1, until = ?2 WHERE until - since BETWEEN ?3 AND ?4
+         AND rowid = (SELECT max(rowid) FROM jumps WHERE until <= ?1 AND until - since > ?3 / 2)",
+        [at, last, back - DRIFT_MS, longest],
+    )?;
+    Ok(moved > 0)
+}
+
 /// The `rises` are being filed under `at`.
 pub fn note(db: &Connection, rises: &[Rise], at: Timestamp) -> Result<()> {
     let (hour, end) = Unit::Hour.around(at)?;
@@ -96,16 +114,20 @@ pub fn note(db: &Connection, rises: &[Rise], at: Timestamp) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether a slow clock has just been set right.
-fn end(db: &Connection, at: i64, rises: &mut Vec<Rise>) -> Result<bool> {
-    let ended = "DELETE FROM setback WHERE believed_ms <= ?1 RETURNING behind_ms <= 0, to_ms";
-    let Some((was_slow, to)): Option<(bool, i64)> =
-        db.query_row(ended, [at], |row| row.try_into()).optional()?
+/// If this `step` forward has made up for a slow clock, returns where that would be had it never gone back.
+fn end(db: &Connection, at: i64, step: i64, rises: &mut Vec<Rise>) -> Result<Option<i64>> {
+    let was_slow =
+        "(behind_ms <= ?3 OR crossed_ms + ?3 BETWEEN behind_ms AND behind_ms + ?2 AND ?2 > ?3)";
+    let ended = format!(
+        "DELETE FROM setback WHERE believed_ms <= ?1 OR {was_slow} RETURNING {was_slow}, to_ms, behind_ms, last_jump"
+    );
+    let Some((was_slow, to, behind, last_jump)): Option<(bool, i64, i64, i64)> =
+        db.query_row(&ended, [at, step, DRIFT_MS], |row| row.try_into()).optional()?
     else {
-        return Ok(false);
+        return Ok(None);
     };
     if was_slow {
-        db.execute("DELETE FROM jumps WHERE since >= ?", [to])?;
+        db.execute("DELETE FROM jumps WHERE rowid > ?", [last_jump])?;
         let mut backdated = db.prepare(&format!("SELECT series, {TOTALS}, hour FROM backdated"))?;
         for row in backdated.query_map([], |row| Ok((series_and_totals(row)?, row.get(5)?)))? {
             let (rise, hour) = row?;
@@ -132,7 +154,7 @@ fn end(db: &Connection, at: i64, rises: &mut Vec<Rise>) -> Result<bool> {
         db.execute("UPDATE jumps SET since = min(since, ?1), until = ?1 WHERE until > ?1", [to])?;
     }
     db.execute_batch("DELETE FROM backdated; DELETE FROM brought_forward")?;
-    Ok(was_slow)
+    Ok(was_slow.then_some(at + behind))
 }
 
 fn lower(db: &Connection, (unit, start): (u8, i64), (series, [a, b, c, d]): Rise) -> Result<()> {
