@@ -43,11 +43,8 @@ pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Resu
     } else if at - expected > DRIFT_MS {
         db.execute("INSERT INTO jumps VALUES (?, ?)", [expected - ran, at - ran])?;
     }
-    let doubted = db.query_row(
-        "SELECT from_ms FROM setback WHERE NOT was_fast AND from_ms > ?",
-        [at],
-        |row| row.get(0),
-    );
+    let doubted =
+        db.query_row("SELECT from_ms FROM setback WHERE NOT was_fast", [], |row| row.get(0));
     Ok(match doubted.optional()?.map(Timestamp::from_millisecond).transpose()? {
         Some(from) => Time { latest: time.latest.max(from), has_gone_back: true, ..time },
         None => time,
@@ -122,7 +119,7 @@ fn end(db: &Connection, at: i64, step: i64, rises: &mut Vec<Rise>) -> Result<Opt
     let was_slow =
         "(behind_ms <= ?3 OR crossed_ms + ?3 BETWEEN behind_ms AND behind_ms + ?2 AND ?2 > ?3)";
     let ended = format!(
-        "DELETE FROM setback WHERE believed_ms <= ?1 AND was_fast OR {was_slow} RETURNING {was_slow}, to_ms, behind_ms, last_jump"
+        "DELETE FROM setback WHERE believed_ms <= ?1 OR {was_slow} RETURNING {was_slow}, to_ms, behind_ms, last_jump"
     );
     let Some((was_slow, to, behind, last_jump)): Option<(bool, i64, i64, i64)> =
         db.query_row(&ended, [at, step, DRIFT_MS], |row| row.try_into()).optional()?
