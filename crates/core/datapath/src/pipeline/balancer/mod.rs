@@ -9,22 +9,19 @@
 //! and its peer is the *member's* id. The member's flow is [`NatKind::Balanced`], and its peer is the client's port.
 
 mod client;
+mod lost_replies;
 mod member;
 
 use std::net::IpAddr;
 
+pub use lost_replies::{check_is_no_lost_reply, direct_call, may_be_lost_reply};
 pub use member::{SOURCE_PORTS, SPARE_PORTS};
-use meshgate_model::{Balancer, Id, Mac, Member};
-use meshgate_wire::packet::{Ethernet, PacketMeta, Transport, protocol};
+use meshgate_model::{Balancer, Id, Mac};
+use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 
-use super::{
-    CtState, FollowUp, Plan, Rejection, View,
-    conntrack::{Packet, Peer},
-    route,
-};
+use super::{CtState, FollowUp, Plan, Rejection, View, conntrack::Packet, route};
 use crate::{
     DropReason,
-    balancer::Service,
     conntrack::{Flow, Found, NatKind, Side},
     tables::{Destination, PortEntry, RoutePath, Start},
 };
@@ -42,7 +39,7 @@ pub fn from_vm<'a>(
         |it: &&Found| it.flow.nat == Some(NatKind::Balanced) && !packet.reopens(&it.flow);
     if let Some(found) = on_tuple.filter(is_reply) {
         let keep = |refusal: Rejection| match found.flow.proto.is_cut()
-            && may_be_reply(view, &found.flow)
+            && lost_replies::may_be_reply(view, found.flow.sent_by(Side::Vm), found.flow.peer)
         {
             true => Rejection { follow_up: FollowUp::Keep(found.slot), ..refusal },
             false => refusal,
@@ -54,34 +51,6 @@ pub fn from_vm<'a>(
     let mut balancers = view.tenant.balancers.as_ref()?.with_vip(called);
     let (id, _) = balancers.find(|(_, it)| view.tenant.leads_to_vip(start, it, called))?;
     Some(client::request(view, id, meta, packet, on_tuple))
-}
-
-/// A member that sees its clients' addresses answers them with what looks like a call of its own. While such
-/// flows may be missing, its socket must not open one: that would leave by another address, and hold the client's tuple.
-#[inline]
-pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    let may_lack = view.may_lack_picks && view.now < view.knows_balanced_from;
-    if may_lack && may_be_reply(view, flow) { Err(DropReason::Unconfirmed) } else { Ok(()) }
-}
-
-/// Whether the VM's datagrams in this flow may be those of a member, up or down, to its client.
-fn may_be_reply(view: &View, flow: &Flow) -> bool {
-    let key = flow.sent_by(Side::Vm);
-    let Some(balancers) = view.tenant.balancers.as_ref() else { return false };
-    let may_be_client = |Service { balancer, listener, .. }| {
-        let mut alike = balancer.addresses().filter(|it| it.is_ipv4() == key.source.is_ipv4());
-        balancer.keeps_source
-            && listener.protocol == key.protocol
-            && listener.allows(key.destination)
-            && (flow.peer != Peer::OUTSIDE.id
-                || alike.any(|it| view.tenant.way_to_balancer(balancer, it).is_some()))
-    };
-    let is_served = |member: &Member| {
-        (member.address, member.protocol_port) == (key.source, key.source_port)
-            && balancers.listeners_of(member.pool).any(may_be_client)
-    };
-    let members = || balancers.members_of(view.id).into_iter();
-    key.protocol == protocol::UDP && members().filter_map(|it| balancers.member(it)).any(is_served)
 }
 
 /// The same for a later fragment.

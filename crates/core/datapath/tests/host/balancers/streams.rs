@@ -48,3 +48,66 @@ fn its_socket_may_call_the_outside_if_no_client_can_be_there() {
         Packet { from: stream.response.from, ..site.world.packet(member, SERVER, Kind::Udp) };
     assert!(site.world.send(member, &call).is_some());
 }
+
+/// Its member's port is stateful, stateless, or has no port security.
+fn each_kind_of_member() -> impl Iterator<Item = (Site, ObjectRef)> {
+    [(true, false), (true, true), (false, false)].into_iter().map(|(is_secured, is_stateless)| {
+        let mut site = Site::new(true, 1);
+        let member = site.members[0].1;
+        site.world.edit(|cloud| {
+            let port = cloud.port(member);
+            (port.port_security, port.is_stateless) = (is_secured, is_stateless);
+        });
+        (site, member)
+    })
+}
+
+fn lose_flows(site: &mut Site, vm: ObjectRef) {
+    site.world.connect(vm, SERVER, TCP).expect("an empty table loses nothing");
+    site.world.restart(site.world.cloud.runs_on[&vm], Disk::Empty);
+    site.world.send_rarp(vm);
+    site.wait(2_000);
+}
+
+#[test]
+fn a_member_that_keeps_no_flows_answers_direct_calls_but_sends_no_lost_stream() {
+    for (mut site, member) in each_kind_of_member() {
+        let (client, stream) = (site.client, site.world.connect(site.client, VIP, UDP).unwrap());
+        for loser in [member, client] {
+            lose_flows(&mut site, loser);
+            assert_eq!(site.world.send(member, &stream.response), None);
+            let direct = site.world.connect(client, "10.0.0.101:8080", UDP).unwrap();
+            site.world.wait(40_000);
+            assert!(site.world.works(&direct));
+        }
+    }
+}
+
+/// From the port that it serves, to a new one of that VM.
+fn speaks_first(site: &mut Site, member: ObjectRef, vm: ObjectRef) -> bool {
+    let call = site.world.packet(vm, "10.0.0.101:8080", Kind::Udp).reply(Kind::Udp);
+    site.world
+        .send(member, &call)
+        .is_some_and(|(to, seen)| (to, seen.from) == (vm.into(), call.from))
+}
+
+#[test]
+fn its_socket_may_call_a_vm_that_has_not_called_its_balancer() {
+    for (mut site, member) in each_kind_of_member() {
+        lose_flows(&mut site, member);
+        for vm in [site.client, site.world.vm(0, "10.0.2.6")] {
+            assert!(speaks_first(&mut site, member, vm));
+        }
+    }
+}
+
+#[test]
+fn its_socket_may_call_a_vm_that_has_lost_its_flows_too() {
+    let mut site = Site::new(true, 1);
+    let (member, client) = (site.members[0].1, site.client);
+    [member, client].into_iter().for_each(|it| lose_flows(&mut site, it));
+    let has_arrived = speaks_first(&mut site, member, client);
+    meshgate_testkit::expect_failure("a-members-socket-cannot-speak-first", || {
+        assert!(has_arrived)
+    });
+}
