@@ -28,12 +28,23 @@ pub struct Balancer {
     /// A second VIP on the same port, of the other IP version.
     #[schema(6)]
     pub additional: Option<IpAddr>,
+    /// The API sets it so that its [tag](Self::tag) differs from those of the others with its VIP.
+    #[schema(7)]
+    pub tag_shift: u8,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
 }
 
 impl Balancer {
+    /// How many tags there are. A flow's record has room for no more.
+    pub const TAGS: u8 = 15;
+
+    /// Tells its flows from those of another network's balancer with the same VIP and member. It is never zero, and never changes.
+    pub fn tag(&self) -> u8 {
+        1 + (self.port.0.wrapping_add(self.tag_shift.into()) % u64::from(Self::TAGS)) as u8
+    }
+
     /// All that clients may call.
     pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
         self.floating.map(|it| it.public).into_iter().chain(self.vips())
@@ -52,7 +63,7 @@ impl Balancer {
 
 impl Default for Balancer {
     fn default() -> Self {
-        let (port, up, keeps_source, floating, additional, unknown) = Default::default();
+        let (port, up, keeps_source, floating, additional, tag_shift, unknown) = Default::default();
         Self {
             port,
             address: Ipv4Addr::UNSPECIFIED.into(),
@@ -60,6 +71,7 @@ impl Default for Balancer {
             keeps_source,
             floating,
             additional,
+            tag_shift,
             unknown,
         }
     }

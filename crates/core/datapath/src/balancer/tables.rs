@@ -95,6 +95,11 @@ impl Balancers {
         self.with_address(address).filter(move |it| it.1.vip_like(address) == Some(address))
     }
 
+    /// Whether a member's flow to that address, with that tag, may have come through this balancer and not its twin.
+    pub fn may_own(&self, balancer: &Balancer, (called, tag): (IpAddr, u8)) -> bool {
+        tag == balancer.tag() || self.with_address(called).all(|(_, it)| it.tag() != tag)
+    }
+
     /// What serves a client's packet for a balancer.
     pub fn service(&self, balancer: Id, key: &FlowKey) -> Result<Service<'_>, DropReason> {
         let mut ids = self.by_service.get((balancer, key.protocol, key.destination_port));

@@ -136,13 +136,22 @@ pub struct Served {
     pub member: (IpAddr, u16),
 }
 
-/// Each entry also has its number of flows in the table, expired ones too.
+/// Those of one [tag](Flow::balancer_tag).
 #[derive(Default)]
-pub struct OpenConnections(HashMap<Served, (u32, LiveCounts), FixedState>);
+struct Tagged {
+    tag: u8,
+    /// Its flows in the table, expired ones too.
+    stored: u32,
+    live: LiveCounts,
+}
+
+#[derive(Default)]
+pub struct OpenConnections(HashMap<Served, Vec<Tagged>, FixedState>);
 
 impl OpenConnections {
-    pub fn get(&self, served: &Served, now: Time) -> u32 {
-        self.0.get(served).map_or(0, |it| it.1.at_most(now))
+    pub fn get(&self, served: &Served, is_wanted: impl Fn(u8) -> bool, now: Time) -> u32 {
+        let wanted = self.0.get(served).into_iter().flatten().filter(|it| is_wanted(it.tag));
+        wanted.map(|it| it.live.at_most(now)).sum()
     }
 
     /// As [`LiveCounts::count`].
@@ -164,10 +173,16 @@ impl OpenConnections {
             Entry::Occupied(entry) => entry,
             vacant => vacant.insert(Default::default()),
         };
-        let (stored, live) = entry.get_mut();
-        add(stored, change);
-        live.count(flow, change);
-        if *stored == 0 {
+        let (all, tag) = (entry.get_mut(), flow.balancer_tag);
+        let at = all.iter().position(|it| it.tag == tag).unwrap_or_else(|| {
+            all.reserve_exact(1);
+            all.push(Tagged { tag, ..Tagged::default() });
+            all.len() - 1
+        });
+        add(&mut all[at].stored, change);
+        all[at].live.count(flow, change);
+        all.retain(|it| it.stored > 0);
+        if all.is_empty() {
             entry.remove();
         }
     }

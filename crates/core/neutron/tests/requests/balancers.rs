@@ -1,7 +1,7 @@
 //! Load balancers.
 
 use meshgate_model::ObjectRef;
-use meshgate_neutron::state::lbaas::Member;
+use meshgate_neutron::state::lbaas::{Balancer, Member};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Routed, column, text};
@@ -212,4 +212,17 @@ fn a_tree_far_over_its_quota_is_given_up_early() {
     let steps = meshgate_neutron::Steps::from_now();
     api.refused("POST lbaas/loadbalancers", json!({"loadbalancer": tree}), 409, "OverQuota");
     assert!(steps.taken() < 1_000_000, "{}", steps.taken());
+}
+
+#[test]
+fn balancers_with_one_vip_get_different_tags() {
+    let mut api = Api::new();
+    let mut tags: [u8; 15] = std::array::from_fn(|spacing| {
+        (0..spacing).for_each(|_| _ = api.create("network", json!({})));
+        let id = text(&tree(&mut api, json!([])).1["id"]);
+        let ObjectRef { tenant, id } = ObjectRef::from_uuid(id.parse().unwrap()).unwrap();
+        api.cloud.tenants[&tenant].get::<Balancer>(id).unwrap().object.tag()
+    });
+    tags.sort_unstable();
+    assert!(tags.into_iter().eq(1..=15), "{tags:?}");
 }

@@ -60,7 +60,12 @@ impl<'a> HostView<'a> {
             called: (address, listener.protocol_port),
             member: (member.address, member.protocol_port),
         };
-        balancer.addresses().map(|it| self.flows.balanced.get(&served(it), self.now)).sum()
+        let all = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref());
+        let at = |called| {
+            let is_own = |tag| all.is_none_or(|it| it.may_own(balancer, (called, tag)));
+            self.flows.balanced.get(&served(called), is_own, self.now)
+        };
+        balancer.addresses().map(at).sum()
     }
 }
 

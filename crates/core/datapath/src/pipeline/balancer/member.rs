@@ -64,6 +64,7 @@ impl<'a> View<'a> {
                 check_new(self, (service, member), &flow)?;
                 let translated =
                     translate(self, (service.balancer, member), &flow, on_tuple.map(|it| it.flow))?;
+                let flow = Flow { balancer_tag: service.balancer.tag(), ..flow };
                 CtState::New(flow.with_nat(NatKind::Balanced, translated))
             }
         };
@@ -221,9 +222,11 @@ fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member)
     };
     let balancers = view.tenant.balancers.as_ref().ok_or(DropReason::FlowCut)?;
     let has_twin = balancers.with_address(flow.original.destination).nth(1).is_some();
-    find(view, &flow.original, |it| {
-        member_of(it).filter(|_| !has_twin || may_carry(view, it.balancer, flow))
-    })
+    let is_its = |balancer| {
+        balancers.may_own(balancer, (flow.original.destination, flow.balancer_tag))
+            && may_carry(view, balancer, flow)
+    };
+    find(view, &flow.original, |it| member_of(it).filter(|_| !has_twin || is_its(it.balancer)))
 }
 
 /// Whether a flow's client has a way to that balancer, which would translate it so.

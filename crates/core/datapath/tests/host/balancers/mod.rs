@@ -460,7 +460,26 @@ fn a_member_of_two_balancers_with_the_same_addresses_counts_their_connections_ap
     let mut site = Site::new(true, 1);
     site.world.connect(site.client, VIP, TCP).unwrap();
     let port = site.members[0].1.id;
+    let [twin, _] = add_twin(&mut site, port);
+    site.world.restart(0, Disk::Kept);
+    let host = site.world.hosts[0].host.as_ref().unwrap();
+    let active =
+        |id| host.traffic(&[ObjectRef { id, ..site.client }], site.world.now).active_connections;
+    assert_eq!([site.listeners[0], twin].map(active), [1, 0]);
+}
+
+#[test]
+fn a_member_of_two_balancers_with_the_same_tag_too_counts_their_connections_apart() {
+    let mut site = Site::new(true, 1);
+    site.world.connect(site.client, VIP, TCP).unwrap();
+    let port = site.members[0].1.id;
     let [listener, _] = add_twin(&mut site, port).map(|id| ObjectRef { id, ..site.client });
+    site.world.edit(|cloud| {
+        let objects = cloud.objects(TenantId(1));
+        let Object::Balancer(own) = objects[&site.balancer].clone() else { panic!() };
+        let Some(Object::Balancer(twin)) = objects.get_mut(&Id(61)) else { panic!() };
+        twin.tag_shift = Balancer::TAGS + own.tag() - twin.tag();
+    });
     let traffic = site.world.hosts[0].host.as_ref().unwrap().traffic(&[listener], site.world.now);
     meshgate_testkit::expect_failure("a-member-of-twin-balancers", || {
         assert_eq!(traffic.active_connections, 0)

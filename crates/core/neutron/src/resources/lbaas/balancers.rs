@@ -127,6 +127,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         keeps_source,
         ..Default::default()
     };
+    let object = with_rarest_tag(edit, object);
     edit.put(
         id,
         Balancer {
@@ -142,6 +143,16 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     update(edit, id, call)?;
     create_parts(edit, &POOLS, id, call)?;
     create_parts(edit, &LISTENERS, id, call)
+}
+
+/// Among the balancers that have one of its VIPs on another network.
+fn with_rarest_tag(edit: &Edit<'_>, new: model::Balancer) -> model::Balancer {
+    let others = edit.all::<Balancer>().map(|(_, it)| &it.object);
+    let twins = others.filter(|it| it.vips().any(|vip| new.vip_like(vip) == Some(vip)));
+    let taken = Vec::from_iter(twins.map(model::Balancer::tag));
+    let choices =
+        (0..model::Balancer::TAGS).map(|tag_shift| model::Balancer { tag_shift, ..new.clone() });
+    choices.min_by_key(|it| taken.iter().filter(|&&tag| tag == it.tag()).count()).unwrap_or(new)
 }
 
 fn too_many_vips() -> Error {
