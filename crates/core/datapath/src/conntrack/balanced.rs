@@ -38,6 +38,12 @@ impl Flow {
         self.nat == Some(NatKind::Balanced) && self.protocol() != protocol::TCP
     }
 
+    /// Whether it is a member's, and counts towards its listener's limit until it expires.
+    #[inline]
+    pub fn counts_as_open(&self) -> bool {
+        self.nat == Some(NatKind::Balanced) && self.state() != State::Closed && !self.proto.is_cut()
+    }
+
     /// The same flow, with a lease that began then by the machine's clock.
     #[must_use]
     pub fn leased_at(mut self, uptime: Time) -> Self {
@@ -157,10 +163,7 @@ impl OpenConnections {
     /// As [`LiveCounts::count`].
     #[inline]
     pub(super) fn count(&mut self, flow: &Flow, change: i32) {
-        if flow.nat != Some(NatKind::Balanced)
-            || flow.state() == State::Closed
-            || flow.proto.is_cut()
-        {
+        if !flow.counts_as_open() {
             return;
         }
         let served = Served {

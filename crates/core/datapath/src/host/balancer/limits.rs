@@ -12,7 +12,9 @@ use std::{
 
 use meshgate_model::{Generation, HostRef, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
-use super::{Event, bounds::Bounds, left_behind::LeftBehind, saved_bounds::SavedBounds};
+use super::{
+    Event, bounds::Bounds, left_behind::LeftBehind, restores::Restores, saved_bounds::SavedBounds,
+};
 use crate::{
     DropReason, Host, PersistentMemory, Sink,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
@@ -84,6 +86,8 @@ struct Count {
     /// The sums of the answers.
     open: u32,
     held: u32,
+    /// A member with connections may have had config that a restore has erased, and that this host has missed.
+    is_overtaken: bool,
 }
 
 #[derive(Debug, Default)]
@@ -96,6 +100,7 @@ pub struct Limits {
     /// Their counts are under way, and perhaps no packet waits to drive those.
     counting: BTreeSet<Holder>,
     saved: SavedBounds,
+    pub(super) restores: Restores,
 }
 
 impl Limits {
@@ -287,16 +292,15 @@ impl Executor {
             }
         }
         for id in balancers.members_of(id) {
-            let is_here = |it: &&Member| {
-                it.port.is_some_and(|id| self.ports.index_of(ObjectRef { tenant, id }).is_some())
+            let Some(&Member { port: Some(port), pool, .. }) = balancers.member(id) else {
+                continue;
             };
-            let services = balancers
-                .member(id)
-                .filter(is_here)
-                .into_iter()
-                .flat_map(|it| balancers.listeners_of(it.pool));
-            for service in services.filter(has_limit) {
+            let Some(local) = self.ports.find(ObjectRef { tenant, id: port }) else { continue };
+            for service in balancers.listeners_of(pool).filter(has_limit) {
                 let holder = (ObjectRef { tenant, id: service.listener_id }, id);
+                if local.ownership().known_at.epoch() < config.version.epoch() {
+                    limits.restores.doubt(holder);
+                }
                 // Nobody asks a member that is down, so the others take its share.
                 match service.member(id) {
                     Some((member, _)) => limits.remove_before(holder, member.serves_since),
@@ -319,6 +323,19 @@ impl Executor {
         {
             if self.listeners.limits.shares.get(&holder).is_some_and(|it| it.count.is_some()) {
                 self.count(holder, false, sink);
+            }
+        }
+        for holder in self.listeners.limits.restores.doubted(tenant) {
+            let (host, (_, member)) = (self.view(), holder);
+            let has_connections = host.holder(holder).is_some_and(|(it, _)| {
+                it.listener.connection_limit.is_some()
+                    && host.open_connections(tenant, it, member) > 0
+            });
+            let recount_at = self.listeners.limits.shares.get(&holder).and_then(|it| it.recount_at);
+            match recount_at.filter(|&at| self.now < at) {
+                _ if !has_connections => self.listeners.limits.restores.clear(holder),
+                Some(at) => self.monitors.retry_at(tenant, at),
+                None => self.count(holder, false, sink),
             }
         }
         let due = self.listeners.limits.uncounted.range(first..=last).take(FIRST_COUNTS);
@@ -432,7 +449,7 @@ impl Executor {
             .filter(|&id| id != question.from)
             .filter_map(|id| Some((id, share.bounds.of(id)?)))
             .collect();
-        Some(HeldShare { question, open: 0, held: 0, bounds })
+        Some(HeldShare { question, open: 0, held: 0, bounds, reached: None })
     }
 
     /// Sends the questions that are due, and ends the count once none is open.
@@ -462,7 +479,10 @@ impl Executor {
             count.asks_about_itself &= itself.is_some();
             let claim = Some(count.claim.max(share.allowed));
             let unknown = Vec::from_iter(itself.into_iter().chain(share.unknown.iter().copied()));
+            let mut was_uncounted = false;
             if count.call.is_over() {
+                let is_past_limit =
+                    count.is_overtaken && here.saturating_add(count.open) > limit_of(service);
                 if itself.is_some() && count.asks_about_itself {
                     let most = share.bounds.of(from).map(|it| it.saturating_sub(here));
                     share.left_behind = most.map_or(LeftBehind::Unknown, LeftBehind::AtMost);
@@ -475,6 +495,14 @@ impl Executor {
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
                 self.queues.retry_waiting_for(Wait::Member(tenant));
+                let restores = &mut self.listeners.limits.restores;
+                was_uncounted = is_past_limit && restores.is_doubted(holder);
+                if was_uncounted || share.recount_at.is_none() {
+                    restores.clear(holder);
+                }
+            }
+            if was_uncounted {
+                return self.cut_uncounted(holder);
             }
             if due.is_empty() {
                 return Some(());
@@ -522,7 +550,8 @@ impl Executor {
                 port.is_some_and(|id| self.host_of(ObjectRef { tenant, id }).is_some());
             self.listeners.limits.remove_share(holder, config.version);
             let has_none = !is_elsewhere && config.version >= version;
-            return has_none.then(|| HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
+            let (bounds, reached) = Default::default();
+            return has_none.then_some(HeldShare { question, open: 0, held: 0, bounds, reached });
         };
         if local.phase() == Phase::Importing {
             return None;
@@ -533,7 +562,7 @@ impl Executor {
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
         self.listeners.limits.load_share(holder, generation, (service, config.version));
-        let Limits { shares, uncounted, saved, .. } = &mut self.listeners.limits;
+        let Limits { shares, uncounted, saved, restores, .. } = &mut self.listeners.limits;
         let share = shares.get_mut(&holder)?;
         share.silent.remove(&question.from);
         share.bounds.note_even_share(even, false);
@@ -572,7 +601,8 @@ impl Executor {
         let held = share.allowed.max(share.count.as_ref().map_or(0, |it| it.claim)).max(open);
         let unknown = question.unknown.iter().take(MAX_UNKNOWN);
         let bounds = unknown.filter_map(|&id| Some((id, share.bounds.of(id)?))).collect();
-        Some(HeldShare { question, open: here, held, bounds })
+        let reached = restores.reached(tenant, version.epoch());
+        Some(HeldShare { question, open: here, held, bounds, reached })
     }
 
     pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, sink: &mut dyn Sink) {
@@ -585,7 +615,7 @@ impl Executor {
     fn add_share(
         &mut self,
         tenant: TenantId,
-        HeldShare { question, open, held, bounds }: HeldShare,
+        HeldShare { question, open, held, bounds, reached }: HeldShare,
     ) -> Option<Holder> {
         let holder = (ObjectRef { tenant, id: question.listener }, question.from);
         let share = self.listeners.limits.shares.get_mut(&holder)?;
@@ -602,6 +632,8 @@ impl Executor {
         (count.nonce == question.nonce && count.call.hear(question.to, ())).then(|| {
             (count.open, count.held) =
                 (count.open.saturating_add(open), count.held.saturating_add(held));
+            count.is_overtaken |=
+                open > 0 && self.listeners.limits.restores.is_behind(tenant, reached);
             for (member, held) in bounds.into_iter().chain([(question.to, held)]) {
                 share.bounds.hear(member, held, count.started, self.now);
             }

@@ -8,6 +8,7 @@ mod left_behind;
 mod limits;
 mod monitors;
 mod probes;
+mod restores;
 mod returns;
 mod saved_bounds;
 mod trace;
@@ -201,6 +202,7 @@ impl Executor {
             self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_deref_mut());
         balancers.iter_mut().for_each(|it| _ = it.edited_at.get_or_insert(update.version));
         self.claims.returns.follow(update, balancers.as_deref(), now);
+        self.listeners.limits.restores.follow(tenant, balancers.as_ref().and(Some(update.version)));
         let Some(balancers) = balancers else { return };
         let written = Vec::from_iter(update.entries().map(|entry| entry.id));
         for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {

@@ -433,21 +433,65 @@ fn a_member_whose_host_has_missed_its_absence_comes_back_only_within_the_limit()
     }
 }
 
-#[test]
-fn a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit() {
+/// The first member has 5 connections on a dead host, and was away while the second got 4, under a limit of 6.
+fn restored_to_before_an_absence(take_away: fn(&mut Site)) -> (Site, [Vec<Connection>; 2]) {
     let mut site = Site::new(false, 1);
     site.limit(Some(6));
     let old = site.open(5);
     site.add_member();
     let backup = site.world.cloud.clone();
     site.world.hosts[0].kill();
-    site.edit_member(0, |it| it.up = false);
+    take_away(&mut site);
     let new = site.open(4);
     crate::patience::restore(&mut site.world, &backup);
+    (site, [old, new])
+}
+
+fn set_down(site: &mut Site) {
+    site.edit_member(0, |it| it.up = false);
+}
+
+#[test]
+fn a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit() {
+    let delete = |site: &mut Site| site.world.edit(|cloud| cloud.delete(site.members[0].0));
+    for (take_away, is_split) in
+        [(set_down as fn(&mut _), false), (delete, false), (set_down, true)]
+    {
+        let (mut site, all) = restored_to_before_an_absence(take_away);
+        site.world.network =
+            Box::new(move |it| (usize::from(!is_split || it.from + it.to != 1), false));
+        site.world.restart(0, Disk::Kept);
+        site.wait(3_000);
+        site.world.network = Box::new(|_| (1, false));
+        site.wait(3_000);
+        assert_eq!(all.map(|it| site.working(&it)), [2, 4]);
+    }
+}
+
+#[test]
+fn a_member_that_such_a_restore_brings_back_and_that_then_moves_returns_only_within_the_limit() {
+    let (mut site, all) = restored_to_before_an_absence(set_down);
+    site.world.move_to(site.members[0].1, 2);
+    site.wait(1_000);
+    site.world.restart(0, Disk::Kept);
+    site.wait(5_000);
+    let working = site.working(&all.concat());
+    meshgate_testkit::expect_failure("a-limit-after-a-lost-store", || assert_eq!(working, 6));
+}
+
+#[test]
+fn a_restore_of_a_lower_limit_cuts_no_connection() {
+    let mut site = Site::new(false, 3);
+    site.limit(Some(2));
+    let backup = site.world.cloud.clone();
+    site.limit(Some(20));
+    let open = site.open(12);
+    site.world.hosts[0].kill();
+    crate::patience::restore(&mut site.world, &backup);
+    site.wait(2_000);
     site.world.restart(0, Disk::Kept);
     site.wait(3_000);
-    let working = site.working(&old) + site.working(&new);
-    meshgate_testkit::expect_failure("a-limit-after-a-lost-store", || assert_eq!(working, 6));
+    assert_eq!(site.working(&open), 12);
 }
 
 #[test]
