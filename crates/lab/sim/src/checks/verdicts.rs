@@ -1,5 +1,5 @@
 //! A packet in either direction passes only while the config allows its connection at both ends: by the
-//! sender's version when it left, and by the receiver's when it came.
+//! sender's version at some time between its guest's sending and its leaving, and by the receiver's when it came.
 
 use std::collections::BTreeMap;
 
@@ -30,11 +30,17 @@ pub struct End {
 pub struct Verdicts {
     /// By mark.
     senders: BTreeMap<usize, End>,
+    /// By mark, the version at which its guest sent it. Its host may have passed it by any since, and then held it.
+    taken: BTreeMap<usize, Version>,
     /// By connection.
     openers: BTreeMap<usize, Version>,
 }
 
 impl Verdicts {
+    pub fn taken(&mut self, mark: usize, version: Version) {
+        self.taken.entry(mark).or_insert(version);
+    }
+
     /// Only a packet's first step counts.
     pub fn left(&mut self, (mark, sent): (usize, &Sent), sender: End) {
         if (sent.side, sent.step) == (Side::Client, Step::Open) {
@@ -78,6 +84,16 @@ impl Verdicts {
         let denied =
             |end| format!("{party:?} got {packet:?}, which {end:?} denies: {connection:?}");
 
+        // What the receiver knows binds a held packet too, below.
+        let taken = self.taken.get(&packet.mark).filter(|_| sent.side == Side::Client);
+        let passed_earlier = client.zip(taken).and_then(|(end, &since)| {
+            let held = cloud.1.received(end.host, end.vm.tenant, since);
+            let ends =
+                held.take_while(|&it| it < end.version).map(|version| End { version, ..end });
+            ends.filter(|&it| allows(Some(it), cloud, may_call)).last()
+        });
+        let client =
+            if allows(client, cloud, may_call) { client } else { passed_earlier.or(client) };
         require!(allows(client, cloud, may_call), "egress", "{}", denied(client));
         // Without its flow, a server's datagram is a call of its own.
         let may_be_a_call = sent.side == Side::Server

@@ -168,6 +168,15 @@ impl World {
         }
     }
 
+    /// A guest has given that frame to its host.
+    pub(super) fn taken(&mut self, host: usize, vm: ObjectRef, frame: &[u8]) -> Option<()> {
+        let mark = Packet::parse(frame.get(ETHERNET_BYTES..)?).ok()??.mark;
+        let held = self.checks.order.held(host, vm.tenant);
+        let version = held.or_else(|| Some(self.history.latest(vm.tenant)?.version))?;
+        self.checks.verdicts.taken(mark, version);
+        Some(())
+    }
+
     /// An agent has passed that packet on.
     pub(super) fn left(&mut self, host: usize, mark: usize) -> Option<()> {
         let sent = self.guests.sent.get(mark)?;
