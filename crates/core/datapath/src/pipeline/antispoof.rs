@@ -2,14 +2,14 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Mac, Port};
-use meshgate_wire::packet::{Ethernet, PacketMeta};
+use meshgate_model::{Direction, Id, Mac, Port};
+use meshgate_wire::packet::{Ethernet, FlowKey, PacketMeta};
 
-use super::{View, acl, nat};
+use super::{Firewall, View, acl, filters, nat};
 use crate::{
-    DropReason,
+    DropReason, balancer,
     conntrack::{Flow, Side},
-    tables::{RemoteEndpoint, unspecified},
+    tables::{PortEntry, RemoteEndpoint, Service, unspecified},
 };
 
 /// Checks the addresses of a packet from a VM.
@@ -41,22 +41,72 @@ pub fn may_send_as(port: &Port, mac: Mac, address: IpAddr) -> bool {
 /// ICMP errors pass from any source, and a new route cuts nothing.
 pub fn check_outside_source(view: &View, flow: &Flow) -> Result<(), DropReason> {
     debug_assert_eq!(flow.opener, Side::Peer);
-    let (source, to) = (flow.original.source, flow.original.destination);
-    let router = view.tenant.router_of_prefix(to).or_else(|| nat::router_with(view, to));
-    if router.is_some_and(|id| view.tenant.routes_inside(id, source)) {
-        return Err(DropReason::InsideSource);
-    }
+    check_reverse_path(view, &flow.original)?;
     check_overlap(view, flow)
+}
+
+/// Refuses a source that the router leads inside.
+pub fn check_reverse_path(view: &View, key: &FlowKey) -> Result<(), DropReason> {
+    let (source, to) = (key.source, key.destination);
+    let router = view.tenant.router_of_prefix(to).or_else(|| nat::router_with(view, to));
+    let is_inside = router.is_some_and(|id| view.tenant.routes_inside(id, source));
+    if is_inside { Err(DropReason::InsideSource) } else { Ok(()) }
 }
 
 /// A subnet of the tenant that the router does not reach may overlap a private network on the
 /// outside. Its addresses get in only where the rules admit everyone, so posing as one gains nothing.
+///
+/// Behind a middlebox, nobody can tell where a packet came from. So the rules of its addressee are asked here too.
 pub fn check_overlap(view: &View, flow: &Flow) -> Result<(), DropReason> {
     let source = flow.original.source;
-    let anyone = RemoteEndpoint { address: unspecified(source), groups: &[] };
-    match view.tenant.private_ranges.contains(source) {
-        true => acl::check_against(view, flow, anyone).or(Err(DropReason::InsideSource)),
-        false => Ok(()),
+    let poses = view.tenant.private_ranges.contains(source)
+        && (acl::check_against(view, flow, anyone(source)).is_err()
+            || misleads_addressee(view, flow));
+    if poses { Err(DropReason::InsideSource) } else { Ok(()) }
+}
+
+fn anyone(like: IpAddr) -> RemoteEndpoint<'static> {
+    RemoteEndpoint { address: unspecified(like), groups: &[] }
+}
+
+/// Whether this port is to pass the flow on to a load balancer or a VM that may take it for the tenant's own.
+fn misleads_addressee(view: &View, flow: &Flow) -> bool {
+    let (tenant, key) = (view.tenant, &flow.original);
+    let groups = tenant.all_groups_at(key.source);
+    // What it admits from nobody with that source, it refuses by itself, unless it is an answer.
+    let misleads = |port: PortEntry, service| {
+        let admits =
+            |it| Firewall::of(tenant, port).require(Direction::Ingress, it, service).is_ok();
+        !admits(anyone(key.source))
+            && (!groups.is_empty() || admits(RemoteEndpoint { address: key.source, groups: &[] }))
+    };
+    let misleads_balancer = |balancer::Service { balancer, listener, pool, .. }| {
+        let mut members = pool.members_after(Id(0)).filter_map(|id| pool.member(id));
+        !listener.allows(unspecified(key.source))
+            || balancer.keeps_source
+                && members.any(|it| {
+                    let port = it.port.and_then(|id| tenant.ports.get(id));
+                    let service = Service::new(key.protocol, it.protocol_port);
+                    it.address.is_ipv4() == key.source.is_ipv4()
+                        && port.is_some_and(|port| misleads(port, service))
+                })
+    };
+    if let Some(all) = &tenant.balancers
+        && all.with_address(key.destination).next().is_some()
+    {
+        let called = all.with_address(key.destination);
+        return called.filter_map(|it| all.service(it.0, key).ok()).any(misleads_balancer);
+    }
+    // By IPv4 a VM's packets pass its own host first, which translates them.
+    let Some((router, network)) =
+        tenant.router_of_prefix(key.destination).zip(tenant.routed_network(key.destination))
+    else {
+        return false;
+    };
+    match tenant.ports.exact_owner(network, key.destination) {
+        Some((port, _)) => port.id() != view.id && misleads(port, flow.asked_for().1),
+        // Any port with a wide pair may get it.
+        None => filters::is_routed_past(view, router, key.destination, flow.peer),
     }
 }
 

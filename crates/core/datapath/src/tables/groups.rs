@@ -23,6 +23,11 @@ impl Tenant {
         }
     }
 
+    /// Every group in which any port may see `address`, whichever port passes it on.
+    pub fn all_groups_at(&self, address: IpAddr) -> Vec<Id> {
+        self.ports.groups_with(address, 0)
+    }
+
     fn forwarded_groups(&self, judge: Id, peer: Id, address: IpAddr) -> Option<Cow<'_, [Id]>> {
         let judge = self.ports.get(judge)?;
         if peer == End::OUTSIDE.port {

@@ -124,6 +124,18 @@ impl Topology {
         }
     }
 
+    /// Whether it is in a subnet that the outside does not route to the tenant.
+    #[inline]
+    pub fn is_private(&self, address: IpAddr) -> bool {
+        self.tables.private_ranges.contains(address)
+    }
+
+    /// Whether a static route takes the outside's packets for a routed IPv6 address.
+    pub fn diverts(&self, destination: IpAddr) -> bool {
+        let router = self.tables.router_of_prefix(destination);
+        router.is_some_and(|it| self.way_in(it, destination) == WayIn::Diverted)
+    }
+
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.
     pub fn port_for(&self, destination: IpAddr) -> Result<Option<Id>, DropReason> {
         let router = self.tables.router_of_prefix(destination).ok_or(DropReason::NoRoute)?;

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddrV4};
 
 use meshgate_model::{Id, ObjectRef};
 use meshgate_wire::{
-    packet::{Ip, Transport},
+    packet::{FlowKey, Ip, Transport},
     tunnel::{Advice, Header, Objection},
 };
 
@@ -13,7 +13,7 @@ use crate::{
     gateway::claims::{ClaimKind, Endpoint},
     pipeline::{Firewall, can_open},
     revocation,
-    tables::{RemoteEndpoint, WayIn},
+    tables::{RemoteEndpoint, WayIn, unspecified},
 };
 
 /// Of a port with more addresses, any may be routed elsewhere.
@@ -31,15 +31,34 @@ impl Config {
         }
     }
 
+    /// Whether a host with any older config might let a source in one of the tenant's subnets pass for the tenant's own.
+    /// A middlebox's host is the last that knows it for the outside's.
+    fn may_pose(&self, to: ObjectRef, member: Option<Id>, key: FlowKey) -> bool {
+        match member {
+            Some(_) => self
+                .service(to.tenant, key)
+                .is_ok_and(|it| !it.listener.allows(unspecified(key.source))),
+            None => {
+                self.topology(to.tenant).is_some_and(|it| it.diverts(key.destination))
+                    || self.filtered_vip(to, key.destination).is_some()
+            }
+        }
+    }
+
     /// On an IP packet for a port, or for a balancer's `member` there. `None` if that port's host needs none.
     #[inline]
     pub fn advice(&self, to: ObjectRef, member: Option<Id>, packet: &[u8]) -> Option<Advice> {
         let tenant = self.tenants.get(&to.tenant)?;
         let revoked = tenant.revoked.unwrap_or(tenant.version);
         let port = tenant.ports.get(&to.id)?;
-        let topology = tenant.topology.as_ref();
-        let topology = topology.filter(|_| port.host_version < revoked.max(tenant.repointed))?;
+        let topology = tenant.topology.as_ref().filter(|_| port.host_version < tenant.version)?;
         let packet = Ip::parse_bare(packet).ok()?;
+        if topology.is_private(packet.source()) && self.may_pose(to, member, packet.key()) {
+            return Some(Advice { objection: Some(Objection::Wholly), ..Advice::default() });
+        }
+        if port.host_version >= revoked.max(tenant.repointed) {
+            return None;
+        }
         let (mut key, transport) = (packet.key(), packet.transport());
         let mut groups = topology.groups_at(key.source);
         let mut needed = tenant.unjudged.last_for(to.id, revoked);
@@ -100,7 +119,13 @@ impl Config {
                 return Some(Objection::Wholly);
             }
             let from = can_judge.then_some(RemoteEndpoint { address: key.source, groups })?;
-            revocation::objection((firewall, port.is_stateless), from, (&key, transport))
+            let judge = |from| {
+                revocation::objection((firewall, port.is_stateless), from, (&key, transport))
+            };
+            let anyone = RemoteEndpoint { address: unspecified(key.source), groups: &[] };
+            let overlaps = key.source == packet.source() && topology.is_private(key.source);
+            judge(from)
+                .or_else(|| (overlaps && judge(anyone).is_some()).then_some(Objection::AsCall))
         };
         let unsure = || {
             let has_room = member.is_none() || revocation::has_room(packet.bytes().len(), mtu);

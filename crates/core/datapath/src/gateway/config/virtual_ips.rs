@@ -36,7 +36,7 @@ impl Config {
 
     /// The port of the balancer that has this floating IP, and the VM that a route leads its VIP to.
     #[inline]
-    fn filtered_vip(&self, of: ObjectRef, public: IpAddr) -> Option<(Id, Id)> {
+    pub(super) fn filtered_vip(&self, of: ObjectRef, public: IpAddr) -> Option<(Id, Id)> {
         let mut balancers = self.balancers(of.tenant)?.with_address(public).map(|it| it.1);
         let balancer = balancers.find(|it| it.floating.is_some_and(|it| it.public == public))?;
         Some((balancer.port, self.topology(of.tenant)?.filter_of(balancer)?))

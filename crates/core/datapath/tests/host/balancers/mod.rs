@@ -574,8 +574,9 @@ fn the_outside_gains_nothing_by_posing_as_the_tenant_behind_a_balancers_middlebo
         });
         let call =
             Packet::new(source.parse().unwrap(), PUBLIC.parse().unwrap(), Kind::tcp("S", 1, 0));
-        let (_, seen) = site.world.send(Party::Outside, &call).unwrap();
-        assert_eq!(site.world.send(filter, &seen).is_some(), is_served, "{source}");
+        let seen = site.world.send(Party::Outside, &call);
+        let passed = seen.and_then(|(_, seen)| site.world.send(filter, &seen));
+        assert_eq!(passed.is_some(), is_served, "{source}");
     }
 }
 

@@ -1,0 +1,179 @@
+//! The outside gains nothing by a source in one of the tenant's subnets, however many middleboxes pass it on.
+
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
+
+use meshgate_model::{Network, *};
+use meshgate_testkit::ipv6_for;
+
+use crate::{balancers::add_balancer, world::*};
+
+const OFFICES: [&str; 2] = ["172.20.0.0/24", "fd00:20::/64"];
+const FORGED: [&str; 2] = ["172.20.0.5", "fd00:20::5"];
+const HONEST: [&str; 2] = ["203.0.113.5", "2001:db9::5"];
+const SERVERS: Id = Id(77);
+
+/// Routes lead a server's and its balancer's addresses to a middlebox on the second host. The tenant has offices that no router reaches.
+struct Site {
+    world: World,
+    server: ObjectRef,
+    middleboxes: [ObjectRef; 2],
+    listener: Id,
+    /// The server's, by which it admits anybody.
+    open_rules: [Id; 2],
+}
+
+fn six(address: &str) -> IpAddr {
+    ipv6_for(ip(address))
+}
+
+fn admit(cloud: &mut Cloud, prefix: &str) -> Id {
+    let (remote, ethertype) = (Remote::Cidr(net(prefix)), Ethertype::of(net(prefix).addr()));
+    let direction = Direction::Ingress;
+    cloud.add(
+        0,
+        Object::Rule(Rule { group: SERVERS, direction, remote, ethertype, ..<_>::default() }),
+    )
+}
+
+impl Site {
+    fn new(set_up: fn(&mut Port)) -> Self {
+        let mut world = World::dual_stack();
+        world.edit_subnet(World::IPV6_SUBNET, |it| it.is_routed = true);
+        let [server, first, second] = [(0, "10.0.0.5"), (1, "10.0.0.200"), (2, "10.0.0.201")]
+            .map(|it| world.vm_of(BLUE, it.0, it.1));
+        let (listener, open_rules) = world.edit(|cloud| {
+            let fixed = |it| FixedIp { subnet: World::IPV6_SUBNET, address: six(it) };
+            let (balancer, [_, listener], pool) = add_balancer(cloud, "198.19.0.1", true);
+            for object in cloud.objects(server.tenant).iter_mut() {
+                match object {
+                    (&id, Object::Balancer(it)) if id == balancer => {
+                        it.additional = Some(six("10.0.0.100"));
+                    }
+                    (_, Object::Port(it)) => {
+                        let has = |address| it.fixed_ips.iter().any(|it| it.address == address);
+                        let missing = ["10.0.0.1", "10.0.0.100"]
+                            .into_iter()
+                            .find(|it| has(ip(it).into()) && !has(six(it)));
+                        it.fixed_ips.extend(missing.map(fixed));
+                    }
+                    _ => {}
+                }
+            }
+            for address in [ip("10.0.0.5").into(), six("10.0.0.5")] {
+                let port = Some(server.id);
+                let member = Member { pool, address, port, protocol_port: 80, ..<_>::default() };
+                cloud.add(0, Object::Member(member));
+            }
+            cloud.float(server, "198.19.0.2");
+            cloud.port(server).groups = [SERVERS][..].into();
+            for vm in [first, second] {
+                ["0.0.0.0/0", "::/0"].into_iter().for_each(|it| cloud.allow_pair(vm, it));
+                set_up(cloud.port(vm));
+            }
+            cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+            cloud.router(ROUTER).routes.extend(
+                ["10.0.0.5", "10.0.0.100"]
+                    .map(|it| Route { destination: six(it).into(), nexthop: six("10.0.0.200") }),
+            );
+            let network = cloud.add(0, Object::Network(Network::default()));
+            for office in OFFICES {
+                cloud.add(
+                    0,
+                    Object::Subnet(Subnet { network, cidr: net(office), ..<_>::default() }),
+                );
+                admit(cloud, office);
+            }
+            (listener, ["0.0.0.0/0", "::/0"].map(|it| admit(cloud, it)))
+        });
+        Self { world, server, middleboxes: [first, second], listener, open_rules }
+    }
+
+    /// Whether the outside's datagram from one of `sources` reaches the server by way of both middleboxes: at
+    /// its floating IP and its IPv6 address, and then at its balancer's.
+    fn reach(&mut self, sources: [&str; 2]) -> [bool; 4] {
+        let Self { world, server, middleboxes: [first, second], .. } = self;
+        let ways = [
+            (ip("198.19.0.2").into(), "10.0.0.5"),
+            (six("10.0.0.5"), "10.0.0.5"),
+            (ip("198.19.0.1").into(), "10.0.0.100"),
+            (six("10.0.0.100"), "10.0.0.100"),
+        ];
+        ways.map(|(called, inside): (IpAddr, _)| {
+            world.last_port += 1;
+            let source = sources[usize::from(called.is_ipv6())];
+            let from = SocketAddr::new(source.parse().unwrap(), world.last_port).to_string();
+            let to = SocketAddr::new(called, 80).to_string();
+            world.forget_frames();
+            world.inject(Party::Outside, &udp_frame((MACHINE, MACHINE), &from, &to, b"call")[14..]);
+            world.settle();
+            let at = |world: &World, vm| {
+                world.frames_at(vm).find(|it| it.ends_with(b"call")).map(Vec::from)
+            };
+            for (vm, next) in [(*first, world.mac(*second)), (*second, Cloud::mac_of(ip(inside)))] {
+                let Some(frame) = at(world, vm) else { return false };
+                world.emit(vm, &[&next.0[..], &world.mac(vm).0, &frame[12..]].concat());
+            }
+            at(world, *server).is_some()
+        })
+    }
+
+    fn close_server(&mut self) {
+        self.world.edit(|cloud| self.open_rules.into_iter().for_each(|it| cloud.delete(it)));
+    }
+
+    fn close_listener(&mut self) {
+        self.world.edit(|cloud| match cloud.objects(TenantId(1)).get_mut(&self.listener) {
+            Some(Object::Listener(it)) => it.allowed = OFFICES.into_iter().map(net).collect(),
+            _ => panic!(),
+        });
+    }
+}
+
+const MIDDLEBOXES: [fn(&mut Port); 3] =
+    [|_| (), |it| it.port_security = false, |it| it.is_stateless = true];
+
+#[test]
+fn a_source_in_a_tenants_subnet_passes_middleboxes_only_to_those_who_admit_anybody() {
+    for set_up in MIDDLEBOXES {
+        let mut site = Site::new(set_up);
+        assert_eq!([site.reach(HONEST), site.reach(FORGED)], [[true; 4]; 2]);
+        site.close_listener();
+        assert_eq!(site.reach(FORGED), [true, true, false, false]);
+
+        let mut site = Site::new(set_up);
+        site.close_server();
+        assert_eq!(site.reach(FORGED), [false; 4]);
+    }
+}
+
+#[test]
+fn a_host_that_has_missed_the_end_of_a_rule_for_anybody_lets_nobody_pose_as_the_tenant() {
+    for (close, to) in [
+        (Site::close_server as fn(&mut Site), "198.19.0.2:80"),
+        (Site::close_server, "198.19.0.1:80"),
+        (Site::close_listener, "198.19.0.1:80"),
+    ] {
+        let mut site = Site::new(|_| ());
+        site.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+        site.world.cut(0, true);
+        let call = |port| {
+            Packet::new(SocketAddrV4::new(ip(FORGED[0]), port), to.parse().unwrap(), Kind::Udp)
+        };
+        assert!(site.world.send(Party::Outside, &call(1)).is_some());
+        close(&mut site);
+        assert!(site.world.send(Party::Outside, &call(2)).is_none(), "{to}");
+    }
+}
+
+#[test]
+fn a_middleboxs_host_that_has_missed_a_change_lets_nobody_pose_as_the_tenant() {
+    for set_up in MIDDLEBOXES {
+        let mut site = Site::new(set_up);
+        site.world.cut(1, true);
+        site.close_listener();
+        assert_eq!(site.reach(FORGED)[2..], [false; 2]);
+        assert_eq!(site.reach(HONEST)[..2], [true; 2]);
+        site.close_server();
+        assert_eq!(site.reach(FORGED), [false; 4]);
+    }
+}
