@@ -18,4 +18,4 @@
 | The relay sorts the changes | It needs another version in every batch, and could not say which port a change concerns. |
 
 **Remains:** between two hosts, a datagram that fills the MTU has no room for the default hold. Its sender has the same tables as its receiver, routes it and applies the receiver's rules, and the test finds no change that gets past that.
-[Answers to a lost address](answers-to-a-lost-address.md) are partly open.
+[Answers to a lost address](answers-to-a-lost-address.md) needed a fix of their own.

@@ -5,12 +5,12 @@
 //!
 //! Any other kind of change is in [`Unjudged`], whatever it is. A receiver that lacks such a one opens no flow.
 
-use std::{collections::BTreeMap, net::SocketAddrV4};
+use std::collections::BTreeMap;
 
 use meshgate_model::{Direction, Id, Object, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport, icmp},
-    tunnel::{Header, Objection},
+    tunnel::{Header, Objection, PrivateEnd},
 };
 
 use crate::{
@@ -29,6 +29,8 @@ pub struct Unjudged {
     all: Version,
     /// The last that has removed or edited a rule or an address group, for a sender that cannot apply a port's.
     rules: Version,
+    /// The last that has given a router another interface. That leads no open flow to a middlebox.
+    attached: Version,
     /// The last of each VM's port, if that is later.
     ports: BTreeMap<Id, Version>,
 }
@@ -38,14 +40,17 @@ pub enum Held {
     /// Or an address group.
     Rule,
     VmPort,
+    Interface,
+    /// Or nothing.
     Other,
 }
 
 impl Held {
-    pub fn of(is_vm_port: bool, is_rule: bool) -> Self {
-        match (is_vm_port, is_rule) {
-            (true, _) => Self::VmPort,
-            (_, true) => Self::Rule,
+    pub fn of(is_vm_port: bool, is_rule: bool, is_interface: bool) -> Self {
+        match (is_vm_port, is_rule, is_interface) {
+            (true, ..) => Self::VmPort,
+            (_, true, _) => Self::Rule,
+            (.., true) => Self::Interface,
             _ => Self::Other,
         }
     }
@@ -54,7 +59,7 @@ impl Held {
 impl Unjudged {
     /// A snapshot does not say what has changed.
     pub fn since(version: Version) -> Self {
-        Self { all: version, rules: version, ports: BTreeMap::new() }
+        Self { all: version, rules: version, attached: version, ports: BTreeMap::new() }
     }
 
     /// Takes an entry of a delta, before the tables do.
@@ -68,6 +73,10 @@ impl Unjudged {
             Some(Object::Port(port)) if port.router.is_none() => {
                 self.ports.insert(id, version);
             }
+            Some(Object::Port(_)) => match held() {
+                Held::Other => self.attached = version,
+                _ => *self = Self { rules: self.rules, ..Self::since(version) },
+            },
             Some(Object::Rule(_) | Object::AddressGroup(_)) => {
                 if let Held::Rule = held() {
                     self.rules = version;
@@ -78,7 +87,9 @@ impl Unjudged {
                 Held::Rule => self.rules = version,
                 // Nothing is sent to a port that is gone.
                 Held::VmPort => drop(self.ports.remove(&id)),
-                Held::Other => *self = Self { rules: self.rules, ..Self::since(version) },
+                Held::Interface | Held::Other => {
+                    *self = Self { rules: self.rules, ..Self::since(version) }
+                }
             },
             Some(_) => *self = Self { rules: self.rules, ..Self::since(version) },
         }
@@ -96,6 +107,11 @@ impl Unjudged {
 
     /// The version that the host of `port` needs for a new flow. No permission has gone after `revoked`.
     pub fn last_for(&self, port: Id, revoked: Version) -> Version {
+        self.last_for_open(port, revoked).max(self.attached.min(revoked))
+    }
+
+    /// The same for an open flow that its sender cannot judge.
+    pub fn last_for_open(&self, port: Id, revoked: Version) -> Version {
         self.ports.get(&port).copied().unwrap_or(self.all).min(revoked)
     }
 }
@@ -168,8 +184,13 @@ pub fn lacks(view: &View, header: &Header, distance: u16) -> bool {
 }
 
 /// Whether this host would give a packet from the outside to another address or port than its gateway's config names.
-pub fn is_misled(private: SocketAddrV4, ct_state: &CtState) -> bool {
-    ct_state.flow().map(|it| it.sent_by(Side::Vm)).is_some_and(|own| {
-        own.source != *private.ip() || private.port() != 0 && own.source_port != private.port()
+pub fn is_misled(view: &View, (header, end): (&Header, PrivateEnd), ct_state: &CtState) -> bool {
+    ct_state.flow().map(|it| it.sent_by(Side::Vm)).is_some_and(|own| match end {
+        PrivateEnd::Only(it) => {
+            own.source != *it.ip() || it.port() != 0 && own.source_port != it.port()
+        }
+        PrivateEnd::Likely(address, distance) => {
+            own.source != address && lacks(view, header, distance)
+        }
     })
 }

@@ -9,7 +9,8 @@ use meshgate_wire::tunnel::End;
 use super::{Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Start, Tenant};
 use crate::{DropReason, pipeline::Sender};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WayIn {
     /// It puts them on their subnet.
     Plain,
@@ -61,6 +62,10 @@ impl Topology {
         for (id, port) in std::mem::take(&mut self.unattached) {
             self.tables.attach(id, &port);
         }
+    }
+
+    pub fn has_interface(&self, port: Id) -> bool {
+        self.tables.interfaces.has(port)
     }
 
     pub fn ports(&self) -> &Ports {

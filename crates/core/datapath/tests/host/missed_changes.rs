@@ -211,8 +211,75 @@ fn a_host_that_has_missed_a_ports_new_address_delivers_no_answer_to_the_old() {
 
 #[test]
 fn a_host_that_has_missed_a_ports_several_new_addresses_delivers_no_answer_to_the_old() {
-    let is_answered = answers_lost_address(2);
-    meshgate_testkit::expect_failure("answers-to-a-lost-address", || assert!(!is_answered));
+    assert!(!answers_lost_address(2));
+    assert!(!answers_lost_address(0));
+}
+
+/// Whether the answers by source NAT to each of a VM's two addresses come after a change that its host misses.
+fn answers_both_addresses(set_up: Change, change: Change) -> [bool; 2] {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| {
+        let first = cloud.port(vm).fixed_ips[0];
+        let second = meshgate_model::FixedIp { address: ip("10.0.0.6").into(), ..first };
+        cloud.port(vm).fixed_ips.push(second);
+        set_up(cloud, vm);
+    });
+    let answers = ["10.0.0.5:7", "10.0.0.6:7"].map(|from| {
+        let call = Packet::new(from.parse().unwrap(), SERVER.parse().unwrap(), Kind::Udp);
+        world.send(vm, &call).unwrap().1.reply(Kind::Udp)
+    });
+    world.cut(0, true);
+    world.edit(|cloud| change(cloud, vm));
+    answers.map(|it| world.send(Party::Outside, &it).is_some())
+}
+
+const KINDS_OF_PORT: [Change; 5] = [
+    |_, _| (),
+    |cloud, vm| cloud.port(vm).port_security = false,
+    |cloud, vm| cloud.allow_pair(vm, "10.96.0.10/32"),
+    |cloud, vm| (0..20).for_each(|n| cloud.allow_pair(vm, &format!("10.0.0.{}/32", 100 + n))),
+    |cloud, vm| {
+        cloud.allow_pair(vm, "10.96.0.10/32");
+        cloud.route(ROUTER, "10.96.0.0/24", "10.0.0.5");
+    },
+];
+
+#[test]
+fn a_host_that_has_missed_the_loss_of_one_address_delivers_only_the_others_answers() {
+    for set_up in KINDS_OF_PORT {
+        let lose_first: Change = |cloud, vm| _ = cloud.port(vm).fixed_ips.remove(0);
+        assert_eq!(answers_both_addresses(set_up, lose_first), [false, true]);
+        let lose_second: Change = |cloud, vm| {
+            cloud.port(vm).fixed_ips.remove(1);
+            cloud.commit();
+            cloud.allow_pair(vm, "10.0.0.77/32");
+        };
+        assert_eq!(answers_both_addresses(set_up, lose_second), [true, false]);
+    }
+}
+
+#[test]
+fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
+    for set_up in KINDS_OF_PORT {
+        let attach: Change = |cloud, _| {
+            cloud.add_network(0, 9, 1_400);
+            cloud.attach(0, ROUTER, "10.0.9.1");
+        };
+        assert_eq!(answers_both_addresses(set_up, attach), [true; 2]);
+    }
+}
+
+#[test]
+fn a_route_that_a_host_has_missed_stops_only_the_answers_to_its_own_address() {
+    let unrelated: Change = |cloud, _| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
+    let first: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.5/32", "10.0.0.9");
+    let second: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.6/32", "10.0.0.9");
+    for set_up in KINDS_OF_PORT {
+        assert!(answers_both_addresses(set_up, unrelated)[0]);
+        assert!(!answers_both_addresses(set_up, first)[0]);
+        assert_eq!(answers_both_addresses(set_up, second), [true, false]);
+    }
 }
 
 /// Whether each of a VM's open flows with the outside gets its packet after a change that its host misses: one that

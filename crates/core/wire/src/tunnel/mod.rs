@@ -69,7 +69,7 @@ pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use names::Names;
-pub use objection::{Advice, Objection};
+pub use objection::{Advice, Objection, PrivateEnd};
 pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;

@@ -103,10 +103,20 @@ impl Header {
 pub struct Advice {
     /// What it has against it.
     pub objection: Option<Objection>,
-    /// Where NAT leads it, if the gateway knows that. The port is zero unless it is forwarded.
-    pub private: Option<SocketAddrV4>,
+    /// Where NAT leads it, if the gateway knows that.
+    pub private: Option<PrivateEnd>,
     /// As [`Objection::Unsure`], of a change that may have ended even an open flow.
     pub doubt: Option<u16>,
+}
+
+/// What a gateway knows of a translated packet's destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrivateEnd {
+    /// The port is zero unless it is forwarded.
+    Only(SocketAddrV4),
+    /// By source NAT it may be for any of the port's addresses. The port still has this one, and for any other
+    /// its host needs the version that is so far before the header's.
+    Likely(Ipv4Addr, u16),
 }
 
 /// The first byte of the destination MAC, which no member's name has.
@@ -116,11 +126,15 @@ impl Advice {
     /// The header of a frame that carries it. The VM's host knows the real MACs, and fills them in.
     #[inline]
     pub fn to_link(self, ether_type: EtherType) -> Ethernet {
-        let private = self.private.unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
-        let ([high, low], [a, b, c, d]) = (private.port().to_be_bytes(), private.ip().octets());
+        let (kind, address, number) = match self.private {
+            None => (0, Ipv4Addr::UNSPECIFIED, 0),
+            Some(PrivateEnd::Only(it)) => (0, *it.ip(), it.port()),
+            Some(PrivateEnd::Likely(address, distance)) => (4, address, distance),
+        };
+        let ([high, low], [a, b, c, d]) = (number.to_be_bytes(), address.octets());
         let [x, y] = self.objection.map(Objection::to_trailer).unwrap_or_default();
         let [v, w] = self.doubt.unwrap_or_default().to_be_bytes();
-        let flags = u8::from(self.objection.is_some()) | u8::from(self.doubt.is_some()) << 1;
+        let flags = u8::from(self.objection.is_some()) | u8::from(self.doubt.is_some()) << 1 | kind;
         let destination = Mac([ADVICE, flags, v, w, x, y]);
         Ethernet { destination, source: Mac([high, low, a, b, c, d]), ether_type }
     }
@@ -133,11 +147,15 @@ impl Advice {
         else {
             return Self::default();
         };
-        let private = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));
+        let (address, number) = (Ipv4Addr::from(address), u16::from_be_bytes([high, low]));
         Self {
             doubt: (flags & 2 != 0).then(|| u16::from_be_bytes([v, w])),
             objection: (flags & 1 != 0).then(|| Objection::from_trailer([x, y])),
-            private: Some(private).filter(|it| !it.ip().is_unspecified()),
+            private: match flags & 4 {
+                0 if address.is_unspecified() => None,
+                0 => Some(PrivateEnd::Only(SocketAddrV4::new(address, number))),
+                _ => Some(PrivateEnd::Likely(address, number)),
+            },
         }
     }
 }

@@ -5,8 +5,9 @@ use std::net::{IpAddr, SocketAddrV4};
 use meshgate_model::{Id, ObjectRef};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport},
-    tunnel::{Advice, Header, Objection},
+    tunnel::{Advice, Header, Objection, PrivateEnd},
 };
+use smallvec::SmallVec;
 
 use super::Config;
 use crate::{
@@ -61,7 +62,13 @@ impl Config {
         }
         let (mut key, transport) = (packet.key(), packet.transport());
         let mut groups = topology.groups_at(key.source);
-        let mut needed = tenant.unjudged.last_for(to.id, revoked);
+        let mut owner_id = to.id;
+        // Datagrams follow a new route, and TCP stays on its old one.
+        let follows_routes = !matches!(transport, Transport::Tcp(_));
+        let for_open = |owner| {
+            let [own, owners] = [to.id, owner].map(|it| tenant.unjudged.last_for_open(it, revoked));
+            own.max(owners)
+        };
         let (mut way, mut private, mut can_judge) = (WayIn::Plain, None, true);
         let has_ports =
             !matches!(transport, Transport::LaterFragment | Transport::IcmpError { .. });
@@ -69,7 +76,7 @@ impl Config {
             let service = self.service(to.tenant, key).ok()?;
             let (balancer, vip) = (service.balancer, service.balancer.vip_like(key.source)?);
             key.destination_port = service.member(member)?.0.protocol_port;
-            needed = needed.max(tenant.unjudged.last_for(balancer.port, revoked));
+            owner_id = balancer.port;
             if let Some(via) = balancer.floating.filter(|it| it.public == key.destination) {
                 way = topology.way_in(via.router, vip);
             }
@@ -80,39 +87,51 @@ impl Config {
             && has_ports
             && let Some((claim, owner)) = self.claims.owner(Endpoint::destination(key))
         {
-            needed = needed.max(tenant.unjudged.last_for(owner.id, revoked));
+            owner_id = owner.id;
             let owner = self.port(owner)?;
             let forward = owner.forward(claim, key.destination_port);
             let floating = || owner.vias().find(|it| it.public == claim.address);
             if claim.kind == ClaimKind::Range {
                 // Such rules see the VM's own port, which only its host knows.
                 can_judge = !port.is_stateless;
-                private = owner.only_source().map(|it| SocketAddrV4::new(it, 0));
-                let mut ways = owner.addresses().enumerate().map(|(number, it)| match number {
-                    ..MAX_ROUTED_ADDRESSES => topology.way_in(claim.router, it),
-                    _ => WayIn::Diverted,
-                });
-                let first = ways.next()?;
-                way = if ways.all(|it| it == first) { first } else { WayIn::Diverted };
+                let addresses = owner.addresses().take(MAX_ROUTED_ADDRESSES + 1).enumerate();
+                let ways: SmallVec<[_; MAX_ROUTED_ADDRESSES + 1]> = addresses
+                    .map(|(number, it)| match number {
+                        ..MAX_ROUTED_ADDRESSES => (it, topology.way_in(claim.router, it.into())),
+                        _ => (it, WayIn::Diverted),
+                    })
+                    .collect();
+                let &(likely, its_way) = ways.iter().min_by_key(|it| it.1)?;
+                let may_have_ended =
+                    |way| way == WayIn::Down || way == WayIn::Diverted && follows_routes;
+                let since = match ways.iter().any(|it| may_have_ended(it.1)) {
+                    true => for_open(owner_id),
+                    false => owner.shrunk.min(revoked),
+                };
+                let distance = Objection::distance(tenant.version, since);
+                (private, way) = (Some(PrivateEnd::Likely(likely, distance)), its_way);
             } else if let Some(via) = forward.map(|it| &it.0.via).or_else(floating)
                 && let IpAddr::V4(address) = via.private
             {
                 key.destination_port = forward.map_or(key.destination_port, |it| it.1);
-                private = Some(SocketAddrV4::new(address, forward.map_or(0, |it| it.1)));
+                private = Some(PrivateEnd::Only(SocketAddrV4::new(
+                    address,
+                    forward.map_or(0, |it| it.1),
+                )));
                 way = topology.way_in(via.router, via.private);
             }
         }
         let firewall = Firewall { rules: &tenant.rules, groups: port.groups.as_deref() };
-        // Datagrams follow a new route, and TCP stays on its old one.
-        let is_rerouted = way == WayIn::Diverted && !matches!(transport, Transport::Tcp(_));
         let needed_if_open = match can_judge {
-            true => is_rerouted.then_some(needed),
-            false => Some(needed.max(tenant.unjudged.last_of_rules(revoked))),
+            true => (way == WayIn::Diverted && follows_routes).then(|| for_open(owner_id)),
+            false => Some(for_open(owner_id).max(tenant.unjudged.last_of_rules(revoked))),
         };
-        // A middlebox has rules too.
-        if way == WayIn::Diverted {
-            needed = revoked;
-        }
+        let for_new = |port| tenant.unjudged.last_for(port, revoked);
+        let needed = match way {
+            // A middlebox has rules too.
+            WayIn::Diverted => revoked,
+            _ => for_new(to.id).max(for_new(owner_id)),
+        };
         let mtu = topology.mtu(port.network);
         let refusal = || {
             if way == WayIn::Down || mtu.is_none() {
