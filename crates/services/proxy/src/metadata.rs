@@ -1,7 +1,12 @@
 //! Passes a guest's request for metadata to an API server, with the port and the server that it came from.
 //! Only its method, path and body go along: no header of the guest's does.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
@@ -17,12 +22,13 @@ use meshgate_wire::proxy::metadata::{
     ASK_ANOTHER_HEADER, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SERVER_HEADER,
     SOURCE_HEADER,
 };
-use tokio::{
-    net::TcpStream,
-    time::{Instant, sleep},
-};
+use tokio::{net::TcpStream, time::sleep};
 
-use crate::{Ended, Peer, Stack, metrics::Metrics, servers::Servers};
+use crate::{
+    Ended, Peer, Stack,
+    metrics::Metrics,
+    servers::{Servers, Try},
+};
 
 /// How long a guest may take to send the head of a request, and how long that may be.
 const HEAD_TIME: Duration = Duration::from_secs(30);
@@ -190,16 +196,22 @@ async fn answer<'a, T, F: Future<Output = Outcome>>(
         for (number, server) in servers.in_order() {
             let began = Instant::now();
             let outcome = ask(server).await;
-            let is_answer = matches!(&outcome, Outcome::Answer(reply)
-                if ![StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT].contains(&reply.status()));
-            let took = if is_answer { began.elapsed() } else { Duration::MAX };
-            servers.note(number, took);
+            let (now, failures) =
+                (Instant::now(), [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT]);
+            let tried = match &outcome {
+                Outcome::Answer(reply) if !failures.contains(&reply.status()) => {
+                    Try::Took(now - began)
+                }
+                Outcome::Answer(_) | Outcome::Refusal(_) => Try::Failed,
+                Outcome::Nothing | Outcome::Lost => Try::Unanswered,
+            };
+            servers.note(number, tried, now);
             match outcome {
                 Outcome::Answer(reply) => {
-                    servers.prefer(match took {
-                        _ if !is_answer => number + 1,
-                        _ if took >= SLOW_TIME => servers.quicker_than(number, took),
-                        _ => number,
+                    servers.prefer(match tried {
+                        Try::Took(time) if time < SLOW_TIME => number,
+                        Try::Took(time) => servers.quicker_than(number, time, now),
+                        Try::Failed | Try::Unanswered => number + 1,
                     });
                     return reply;
                 }
