@@ -183,7 +183,10 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
                 let receiver = hops.get(nth + 1).map_or("", |hop| &hop.agent);
                 writeln!(text, "  {:<11} to {receiver}\n", "tunnel")
             }
-            TraceOutcome::Delivered { port } => writeln!(text, "\nDelivered to port {port}."),
+            TraceOutcome::Delivered { port } => writeln!(
+                text,
+                "\nDelivered to port {port}, if the underlay works. A trace sends no packet."
+            ),
             TraceOutcome::Replicated { ports, hosts } => {
                 writeln!(text, "\nCopied to {ports} port(s) on {hosts} host(s).")
             }

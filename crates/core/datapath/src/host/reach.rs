@@ -1,4 +1,4 @@
-//! Finds another host that this one sends to in vain, for `meshgate status`.
+//! Finds another host that this one sends to in vain, for `meshgate status` and `meshgate trace`.
 //!
 //! A flow may rightly get no answer, so a host that stays silent is probed. Only VMs' packets drive that:
 //! there is no timer, and an exchange in both directions causes no probe.
@@ -58,7 +58,14 @@ impl Reach {
     /// Of those that have answered no probe, the one that has done so for the shortest time. The others
     /// are more likely to be dead, which `status` knows anyway.
     pub fn unreached(&self, now: Time) -> Option<HostId> {
-        let is_lost = |it: &&Slot| it.strikes >= STRIKES_TO_REPORT && now < it.struck_at + IDLE;
-        self.0.iter().filter(is_lost).min_by_key(|it| it.strikes).map(|it| it.host)
+        self.lost(now).min_by_key(|it| it.strikes).map(|it| it.host)
+    }
+
+    pub fn is_unreached(&self, host: HostId, now: Time) -> bool {
+        self.lost(now).any(|it| it.host == host)
+    }
+
+    fn lost(&self, now: Time) -> impl Iterator<Item = &Slot> {
+        self.0.iter().filter(move |it| it.strikes >= STRIKES_TO_REPORT && now < it.struck_at + IDLE)
     }
 }

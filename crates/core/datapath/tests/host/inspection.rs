@@ -54,6 +54,24 @@ fn a_trace_names_the_rules_and_the_router_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_trace_ends_at_a_cut_of_the_underlay_that_its_host_has_found() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let open = world.connect(client, "10.0.0.6:7", UDP).unwrap();
+    for is_cut in [false, true, false] {
+        world.network = Box::new(move |_| (usize::from(!is_cut), false));
+        for _ in 0..50 {
+            world.client_speaks(&open);
+            world.wait(100);
+        }
+        match trace(&world, 0, &from(client, "10.0.0.6")).outcome {
+            TraceOutcome::Dropped { reason } => assert!(is_cut && reason == "host_unreached"),
+            outcome => assert!(!is_cut, "{outcome:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_trace_follows_a_guest_whose_move_has_yet_to_be_activated() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
