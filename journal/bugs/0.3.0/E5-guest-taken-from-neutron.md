@@ -8,3 +8,6 @@
 - **Cost:** for those milliseconds the guest is on Meshgate, and its port may read `ACTIVE`.
 
 Waiting before attaching would delay every later boot and move of an imported guest.
+
+The case E5 later failed on a busy machine, in 3 of 3 runs, through a fault of its own. Its stand-in for the switch took any device named `tap...`, also one that is there only briefly while libvirt starts a guest.
+It then ended with `EINVAL`, and nothing bridged the guest. It now takes only the port's device.

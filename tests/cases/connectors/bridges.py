@@ -44,7 +44,7 @@ def begin(switch_delay=None):
                       "--dhcp-range=192.168.0.0,static", f"--dhcp-host={port['mac_address']},192.168.0.20", "--dhcp-option=26,1370"])
     libvirt = Libvirt(world.cloud, "h0")
     if switch_delay:
-        spawn(switch, switch_delay)
+        spawn(switch, f"tap{port['id'][:11]}", switch_delay)
     guest = Guest(libvirt, "vm", port, bridge=None if switch_delay else "qbr0")
     guest.run()
     def status():
@@ -52,14 +52,14 @@ def begin(switch_delay=None):
     return source, world, port, libvirt, guest, status
 
 
-def switch(delay):
+def switch(device, delay):
     """Stands in for ovs-vswitchd, which has the port in its database, and takes the device once it hears of it."""
     news, known = open_socket("h0", socket.SOCK_RAW, socket.AF_NETLINK), set()
     news.bind((0, 1))
     with inside("h0"):
         control = socket.socket()
         while news.recv(65536):
-            for index in {index for index, name in socket.if_nameindex() if name.startswith("tap")} - known:
+            for index in {index for index, name in socket.if_nameindex() if name == device} - known:
                 known.add(index)
                 time.sleep(delay)
                 fcntl.ioctl(control, SIOCBRADDIF, struct.pack("16si20x", b"qbr0", index))
