@@ -298,9 +298,9 @@ impl Executor {
             let Some(local) = self.ports.find(ObjectRef { tenant, id: port }) else { continue };
             for service in balancers.listeners_of(pool).filter(has_limit) {
                 let holder = (ObjectRef { tenant, id: service.listener_id }, id);
-                if local.ownership().known_at.epoch() < config.version.epoch() {
-                    limits.restores.doubt(holder);
-                }
+                let restore = Some(config.version.epoch())
+                    .filter(|&it| local.ownership().known_at.epoch() < it);
+                limits.restores.review(holder, restore, &limits.saved);
                 // Nobody asks a member that is down, so the others take its share.
                 match service.member(id) {
                     Some((member, _)) => limits.remove_before(holder, member.serves_since),
@@ -331,9 +331,10 @@ impl Executor {
                 it.listener.connection_limit.is_some()
                     && host.open_connections(tenant, it, member) > 0
             });
-            let recount_at = self.listeners.limits.shares.get(&holder).and_then(|it| it.recount_at);
+            let Limits { shares, restores, saved, .. } = &mut self.listeners.limits;
+            let recount_at = shares.get(&holder).and_then(|it| it.recount_at);
             match recount_at.filter(|&at| self.now < at) {
-                _ if !has_connections => self.listeners.limits.restores.clear(holder),
+                _ if !has_connections => restores.clear(holder, saved),
                 Some(at) => self.monitors.retry_at(tenant, at),
                 None => self.count(holder, false, sink),
             }
@@ -479,9 +480,8 @@ impl Executor {
             count.asks_about_itself &= itself.is_some();
             let claim = Some(count.claim.max(share.allowed));
             let unknown = Vec::from_iter(itself.into_iter().chain(share.unknown.iter().copied()));
-            let mut was_uncounted = false;
             if count.call.is_over() {
-                let is_past_limit =
+                let was_uncounted =
                     count.is_overtaken && here.saturating_add(count.open) > limit_of(service);
                 if itself.is_some() && count.asks_about_itself {
                     let most = share.bounds.of(from).map(|it| it.saturating_sub(here));
@@ -495,14 +495,12 @@ impl Executor {
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
                 self.queues.retry_waiting_for(Wait::Member(tenant));
-                let restores = &mut self.listeners.limits.restores;
-                was_uncounted = is_past_limit && restores.is_doubted(holder);
                 if was_uncounted || share.recount_at.is_none() {
-                    restores.clear(holder);
+                    self.listeners.limits.restores.clear(holder, &self.listeners.limits.saved);
                 }
-            }
-            if was_uncounted {
-                return self.cut_uncounted(holder);
+                if was_uncounted {
+                    return self.cut_uncounted(holder);
+                }
             }
             if due.is_empty() {
                 return Some(());
@@ -633,7 +631,7 @@ impl Executor {
             (count.open, count.held) =
                 (count.open.saturating_add(open), count.held.saturating_add(held));
             count.is_overtaken |=
-                open > 0 && self.listeners.limits.restores.is_behind(tenant, reached);
+                open > 0 && self.listeners.limits.restores.is_behind(holder, reached);
             for (member, held) in bounds.into_iter().chain([(question.to, held)]) {
                 share.bounds.hear(member, held, count.started, self.now);
             }

@@ -3,19 +3,19 @@
 //! Only a member whose host has missed some of the erased config can have kept its connections through that. So after a restore each
 //! member counts. If the limit is passed, and another's host had got further than its own, its connections come back as cut ones do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 
-use super::limits::Holder;
+use super::{limits::Holder, saved_bounds::SavedBounds};
 use crate::{conntrack::Found, host::executor::Executor};
 
 #[derive(Debug, Default)]
 pub struct Restores {
     /// Each tenant's version, and the last that this process has had of an earlier epoch.
     versions: BTreeMap<TenantId, (Version, Option<Version>)>,
-    /// The members that have yet to hear from all others since a restore.
-    unchecked: BTreeSet<Holder>,
+    /// The members that have yet to hear from all others since a restore, each with how far this host had got.
+    unchecked: BTreeMap<Holder, Version>,
 }
 
 impl Restores {
@@ -34,26 +34,29 @@ impl Restores {
         (version.epoch() < epoch).then_some(version).or(erased)
     }
 
-    /// Whether another host may have had config from before the last restore that this one has missed.
-    pub fn is_behind(&self, tenant: TenantId, other: Option<Version>) -> bool {
-        other.is_none() || other > self.versions.get(&tenant).and_then(|it| it.1)
+    /// Whether that member is in doubt, and another's host may have had config from before the restore that this one has missed.
+    pub fn is_behind(&self, holder: Holder, other: Option<Version>) -> bool {
+        self.unchecked.get(&holder).is_some_and(|&own| other.is_none_or(|it| it > own))
     }
 
-    pub fn doubt(&mut self, holder: Holder) {
-        self.unchecked.insert(holder);
+    /// Call it when a member is written. Its port may have yet to follow the `restore` that began an epoch.
+    pub fn review(&mut self, holder: Holder, restore: Option<Epoch>, saved: &SavedBounds) {
+        let new = restore.map(|it| self.reached(holder.0.tenant, it).unwrap_or(Version::ZERO));
+        if let Some(reached) = saved.doubt(holder).or(new) {
+            saved.set_doubt(holder, Some(reached));
+            self.unchecked.insert(holder, reached);
+        }
     }
 
-    pub fn is_doubted(&self, holder: Holder) -> bool {
-        self.unchecked.contains(&holder)
-    }
-
-    pub fn clear(&mut self, holder: Holder) {
-        self.unchecked.remove(&holder);
+    pub fn clear(&mut self, holder: Holder, saved: &SavedBounds) {
+        if self.unchecked.remove(&holder).is_some() {
+            saved.set_doubt(holder, None);
+        }
     }
 
     pub fn doubted(&self, tenant: TenantId) -> Vec<Holder> {
         let [first, last] = [0, u64::MAX].map(|it| (ObjectRef { tenant, id: Id(it) }, Id(it)));
-        self.unchecked.range(first..=last).copied().collect()
+        self.unchecked.range(first..=last).map(|it| *it.0).collect()
     }
 }
 

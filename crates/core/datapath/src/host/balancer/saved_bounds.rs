@@ -51,6 +51,15 @@ impl SavedBounds {
         self.put(hash([series.0, member.0]), Some(bound.into()));
     }
 
+    /// See [`Restores`](super::restores::Restores).
+    pub fn doubt(&self, holder: Holder) -> Option<Version> {
+        self.get(hash([key_of(holder)])).map(Version)
+    }
+
+    pub fn set_doubt(&self, holder: Holder, reached: Option<Version>) {
+        self.put(hash([key_of(holder)]), reached.map(|it| it.0));
+    }
+
     fn get(&self, key: u64) -> Option<u64> {
         let [tag, value] = self.slot(key)?;
         (tag.load(Relaxed) == key).then(|| value.load(Relaxed))

@@ -104,6 +104,39 @@ fn a_connection_keeps_its_place_for_as_long_as_it_can_go_on() {
 }
 
 #[test]
+fn a_connection_that_has_timed_out_makes_room_at_once() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(1));
+    site.world.connect(site.client, VIP, TCP).unwrap();
+    site.world.wait((2 * 3_600 + 5 * 60) * 1_000);
+    let admitted = site.syns(1);
+    meshgate_testkit::expect_failure("a-timed-out-connection-keeps-its-place", || {
+        assert_eq!(admitted, 1)
+    });
+}
+
+#[test]
+fn connections_that_a_silent_host_hands_over_after_a_minute_go_on() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(6));
+    let old = site.open(5);
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    site.world.move_to(site.members[0].1, 2);
+    site.wait(1_000);
+    site.world.wait(61_000);
+    for _ in 0..4 {
+        site.world.connect(site.client, VIP, TCP);
+    }
+    site.world.restart(0, Disk::Kept);
+    site.wait(5_000);
+    let working = site.working(&old);
+    assert!(site.traffic(0).active_connections <= 6);
+    meshgate_testkit::expect_failure("a-moved-member-loses-its-room", || assert_eq!(working, 5));
+}
+
+#[test]
 fn far_below_the_limit_members_ask_each_other_only_once() {
     let mut site = Site::new(false, 3);
     site.limit(Some(10_000));
@@ -475,7 +508,33 @@ fn a_member_that_such_a_restore_brings_back_and_that_then_moves_returns_only_wit
     site.wait(1_000);
     site.world.restart(0, Disk::Kept);
     site.wait(5_000);
-    let working = site.working(&all.concat());
+    assert_eq!(all.map(|it| site.working(&it)), [2, 4]);
+}
+
+/// Its agent is back, but does not reach the other member's.
+fn restored_and_split() -> (Site, Vec<Connection>) {
+    let (mut site, all) = restored_to_before_an_absence(set_down);
+    site.world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    site.world.restart(0, Disk::Kept);
+    site.wait(3_000);
+    (site, all.concat())
+}
+
+#[test]
+fn a_member_that_such_a_restore_brings_back_stays_in_doubt_through_a_restart() {
+    let (mut site, all) = restored_and_split();
+    site.world.network = Box::new(|_| (1, false));
+    site.world.restart(0, Disk::Kept);
+    site.wait(3_000);
+    assert_eq!(site.working(&all), 6);
+}
+
+#[test]
+fn a_member_that_such_a_restore_brings_back_stays_in_doubt_through_a_move() {
+    let (mut site, all) = restored_and_split();
+    site.world.move_to(site.members[0].1, 2);
+    site.wait(3_000);
+    let working = site.working(&all);
     meshgate_testkit::expect_failure("a-limit-after-a-lost-store", || assert_eq!(working, 6));
 }
 

@@ -618,6 +618,24 @@ fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
 }
 
 #[test]
+fn a_connection_to_a_floating_ip_outlasts_a_new_route_to_a_middlebox() {
+    let Site { mut world, .. } = Site::new(false, 1);
+    let filter = world.vm(1, "10.0.0.200");
+    let open = world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    world.edit(|cloud| {
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+    });
+    let arrival = match world.send(Party::Outside, &open.request) {
+        Some((receiver, seen)) if receiver == filter.into() => world.send(filter, &seen),
+        other => other,
+    };
+    meshgate_testkit::expect_failure("a-middleboxs-route-ends-balanced-connections", || {
+        assert_eq!(arrival.map(|it| it.0), Some(open.server))
+    });
+}
+
+#[test]
 fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
     let mut site = Site::new(false, 70);
     site.edit(site.pool, |it| {
