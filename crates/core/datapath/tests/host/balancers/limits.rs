@@ -550,6 +550,8 @@ fn a_restore_of_a_lower_limit_cuts_no_connection() {
     site.wait(2_000);
     site.world.restart(0, Disk::Kept);
     site.wait(3_000);
+    site.world.move_to(site.members[1].1, 2);
+    site.wait(1_000);
     assert_eq!(site.working(&open), 12);
 }
 
