@@ -27,7 +27,10 @@ A store that is lost cannot say who was away, so CF4's fix does not help. 9 conn
 **Cost.** After a restore, each member with connections under a limit counts once a second until all others have answered.
 If a restore lowers a limit, a host that was behind loses the connections beyond it. So may any, beside one that does not remember the old epoch or runs 0.3.0.
 
-**Tests.** `a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit` and `a_restore_of_a_lower_limit_cuts_no_connection`.
+The doubt is saved beside the bounds, so it outlasts a restart. A member that has left its silent host cannot have that host count, so its late flows of the old epoch come back as cut ones.
+The first rule for that took any import by a serving port for late. It also cut the flows of a prompt move, and a lower limit then ended 4 of 12.
 
-**Open.** The doubt is in the memory of the host that had the member through the restore. It does not follow a move or outlast a restart. Saving and handing it over was not attempted.
-`a_member_that_such_a_restore_brings_back_and_that_then_moves_returns_only_within_the_limit` is expected to fail.
+**Tests.** `a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit`, two more of `a_member_that_such_a_restore_brings_back`, and `a_restore_of_a_lower_limit_cuts_no_connection`.
+
+**Open.** The doubt does not follow a prompt move. That matters only while another member's host is silent, so it takes three faults. The first rule above covered idle connections there, at the cost of that loss.
+Handing the doubt over was not attempted. `a_member_that_such_a_restore_brings_back_stays_in_doubt_through_a_move` is expected to fail.
