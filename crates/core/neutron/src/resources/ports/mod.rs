@@ -1,6 +1,7 @@
 //! Ports.
 
 pub mod addresses;
+pub mod automatic;
 pub mod bindings;
 mod dhcp;
 mod external;
