@@ -89,7 +89,7 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
                 continue;
             };
             let misread = misread_by_0_2_0(resource).filter(|_| release == Release::Second);
-            let reason = (misread.map(String::from))
+            let reason = (misread.or(refused_by_0_3_0(resource)).map(String::from))
                 .or_else(|| refused("NeutronResource", meta))
                 .or_else(|| refused("ModelRecord", &record.encode()));
             add(format!("{:?}", resource.kind()), tenant.uuid(*id).to_string(), reason);
@@ -107,6 +107,19 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
         found.extend(refused(message, &bytes).map(obstacle));
     }
     Ok(found)
+}
+
+/// What that release and the one before can decode, and would then refuse to edit.
+fn refused_by_0_3_0(resource: &Resource) -> Option<&'static str> {
+    let Resource::Port(port) = resource else { return None };
+    let mut options = port.object.detail.iter().flat_map(|it| &it.dhcp_options);
+    match () {
+        () if port.object.fixed_ips.len() > 32 => Some("over 32 addresses on a port"),
+        () if options.any(|it| it.code == 15 && it.value.is_empty()) => {
+            Some("an empty domain-name")
+        }
+        () => None,
+    }
 }
 
 /// What that release can decode, and would get wrong.

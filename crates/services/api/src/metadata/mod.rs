@@ -104,7 +104,9 @@ impl Service {
         let mut own = port.object.fixed_ips.iter().map(|ip| ip.address);
         // A guest that routes for others must not fetch its own metadata for them.
         let address = match header(SOURCE_HEADER).and_then(|it| it.parse().ok()) {
-            Some(IpAddr::V6(source)) if source.is_unicast_link_local() => own.next(),
+            Some(IpAddr::V6(source)) if source.is_unicast_link_local() => {
+                own.next().or(Some(source.into()))
+            }
             source => own.find(|&it| Some(it) == source),
         };
         let address =
