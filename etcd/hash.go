@@ -11,6 +11,7 @@ import (
 	"iter"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -18,10 +19,14 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 )
 
 // The history is read in so many spans of revisions, to bound the memory.
 const spans = 256
+
+// Those of `is_copy` and `is_malformed` in the supervisor's etcd/membership.rs.
+const copyField, malformedField = 1000, 1001
 
 // Leaves every refusal to etcd.
 func hashFromSnapshot(etcd *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
@@ -50,9 +55,15 @@ func hashFromSnapshot(etcd *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
 			Revision:  history.latest,
 			RaftTerm:  etcd.Term(),
 		}
-		hash := history.hash(revision)
-		return &pb.HashKVResponse{Header: header, Hash: hash, CompactRevision: history.compacted, HashRevision: revision}, nil
+		hash, isMalformed := history.hash(revision)
+		reply := &pb.HashKVResponse{Header: header, Hash: hash, CompactRevision: history.compacted, HashRevision: revision}
+		reply.ProtoReflect().SetUnknown(append(boolField(copyField, isCopy(etcd)), boolField(malformedField, isMalformed)...))
+		return reply, nil
 	}
+}
+
+func boolField(number protowire.Number, value bool) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), protowire.EncodeBool(value))
 }
 
 type snapshot struct {
@@ -69,7 +80,7 @@ func takeSnapshot(store mvcc.KV, database backend.Backend) snapshot {
 
 // Of what has been compacted, only the keys that are live at the revision count, since members delete the
 // rest at different times. If none is, etcd counts all that it still has. This counts what it will have in the end.
-func (s snapshot) hash(revision int64) uint32 {
+func (s snapshot) hash(revision int64) (hash uint32, isMalformed bool) {
 	var live map[string]mvcc.Revision
 	if s.compacted > 0 {
 		if live = s.liveAt(revision); len(live) == 0 {
@@ -84,9 +95,18 @@ func (s snapshot) hash(revision int64) uint32 {
 		if !isDead && !(written.Main == s.compacted && mvcc.IsTombstone(at)) {
 			sum.Write(at)
 			sum.Write(entry)
+			isMalformed = isMalformed || !isWellFormed(at, entry)
 		}
 	}
-	return sum.Sum32()
+	return sum.Sum32(), isMalformed
+}
+
+// Whether etcd can have written this entry. Damage that hides a put or a deletion from every read leaves one that it
+// cannot: with no key, with a field that it does not have, or under another revision than its own.
+func isWellFormed(at, entry []byte) bool {
+	var it mvccpb.KeyValue
+	return proto.Unmarshal(entry, &it) == nil && len(it.Key) > 0 && len(it.ProtoReflect().GetUnknown()) == 0 &&
+		(mvcc.IsTombstone(at) || it.ModRevision == mvcc.BytesToRev(at).Main)
 }
 
 // The latest put of each key that exists at the revision.

@@ -79,7 +79,7 @@ func TestASnapshotHoldsUpNoWriteAndHasEtcdsOwnHash(t *testing.T) {
 					members.compact(members.store.Rev() - random.Int64N(30))
 				}
 			}
-			if hash := history.hash(revision); err != nil || hash != expected.Hash || history.compacted != expected.CompactRevision {
+			if hash, isMalformed := history.hash(revision); isMalformed || err != nil || hash != expected.Hash || history.compacted != expected.CompactRevision {
 				t.Errorf("%d keys, round %d: %x as of %d, but etcd has %+v (%v)", keys, round, hash, history.compacted, expected, err)
 			}
 			history.RUnlock()
@@ -97,7 +97,7 @@ func TestMembersWithoutALiveKeyAgreeWhileOneStillCompacts(t *testing.T) {
 	history := takeSnapshot(members.store, members.database)
 	defer history.RUnlock()
 	expected, _, err := members.settled.HashStorage().HashByRev(history.latest)
-	if hash := history.hash(history.latest); err != nil || hash != expected.Hash {
+	if hash, isMalformed := history.hash(history.latest); isMalformed || err != nil || hash != expected.Hash {
 		t.Errorf("%x, but the member that has finished has %+v (%v)", hash, expected, err)
 	}
 }

@@ -1,6 +1,7 @@
 // Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
-// It also says how quick its disk is (vitals.go), and hashes its database without stopping writes (hash.go).
+// It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), and notes
+// when that is a copy (copies.go).
 package main
 
 import (
@@ -71,7 +72,7 @@ func run() error {
 	}
 	failed := make(chan error, 3)
 	raft := http.Server{
-		Handler:     etcdhttp.NewPeerHandler(cfg.GetLogger(), etcd.Server),
+		Handler:     markCopies(etcd.Server, etcdhttp.NewPeerHandler(cfg.GetLogger(), etcd.Server)),
 		ReadTimeout: 5 * time.Minute,
 		ErrorLog:    log.New(io.Discard, "", 0),
 	}

@@ -733,11 +733,10 @@ async fn a_log_does_not_vouch_for_a_record_whose_deletion_one_member_has_lost() 
     assert!([A, C].iter().all(|&it| !members.log(it).contains("so it is damaged")));
 }
 
-/// B looks just like a member that has lost the record's deletion.
+/// B looks like a member that has lost the record's deletion, but the others have an entry without a key.
 #[tokio::test]
 async fn a_lost_deletion_does_not_win_if_no_log_is_whole() {
-    let is_given_up = b_gives_way_to_a_lost_record(false).await;
-    expect_failure("damage-copied-before-it-had-a-checksum", || assert!(!is_given_up));
+    assert!(!b_gives_way_to_a_lost_record(false).await, "the sound database was given up");
 }
 
 pub async fn with_damage_to_seal_while_b_is_down() -> Members {

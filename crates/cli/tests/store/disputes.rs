@@ -11,6 +11,7 @@ use meshgate_store::testing::{
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 
+use crate::copies::lose_record;
 use crate::damage::{
     A, B, C, CLAIM, VALUE, await_on_disk, claim, damage, database, first_segment, has_compared,
     is_damage_sealed, make_log_look_old, places, with_a_claim, with_a_record,
@@ -101,7 +102,7 @@ async fn first_to_give_way(members: &Members) -> usize {
     first().unwrap()
 }
 
-/// B looks just like the member of the next two tests, among two whose logs are old.
+/// B's log looks just like that of the next two tests, among two that are old.
 #[tokio::test]
 async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
     let (mut members, _) = with_a_record().await;
@@ -113,8 +114,7 @@ async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
     members.serving(&[A, C]).await;
     [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     members.start(B);
-    let first = first_to_give_way(&members).await;
-    expect_failure("damage-copied-before-it-had-a-checksum", || assert_ne!(first, B));
+    assert_ne!(first_to_give_way(&members).await, B, "the sound database was given up");
 }
 
 /// As if the deletion's key had been damaged in B's memory, so that its log lacks it too. C's supervisor is silent.
@@ -174,7 +174,7 @@ async fn two_that_differ_beside_a_copied_disk_wait_and_their_advice_ends_that() 
         members.power_off(member);
         make_log_look_old(&members, member);
     }
-    hide_record(&members, A);
+    lose_record(&members, A);
     (0..3).for_each(|member| members.start(member));
     members.says(C, "the leader's database is not checked yet; see its /healthz").await;
     let advice = "stop every other member and run `meshgate force-start --member";

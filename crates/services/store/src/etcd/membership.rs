@@ -164,6 +164,12 @@ pub(crate) struct Hash {
     /// Zero before etcd 3.6.
     #[prost(uint64, tag = "4")]
     hash_revision: u64,
+    /// It was sent this database, and not every member has agreed with that yet. Only Meshgate's build says so.
+    #[prost(bool, tag = "1000")]
+    pub is_copy: bool,
+    /// It has an entry that etcd cannot have written. Only Meshgate's build says so.
+    #[prost(bool, tag = "1001")]
+    pub is_malformed: bool,
 }
 
 impl Hash {

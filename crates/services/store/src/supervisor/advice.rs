@@ -68,7 +68,7 @@ pub(super) fn leaderless(config: &Config, reports: &[Option<Report>]) -> String 
 pub(super) fn disputed(config: &Config) -> String {
     format!(
         "this database differs from another member's, so one of them is damaged; start the other \
-         members, which settle that. If they are gone for good and you trust this disk, stop every \
+         members, which settle that. If they run or are gone for good, and you trust this disk, stop every \
          other member and run `{} --alone`",
         force_start(config, config.me)
     )

@@ -6,14 +6,13 @@
 //! A member that serves is compared from time to time.
 //!
 //! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
-//! hashes differ, the checksums of the keys are heard first, and then the [logs](super::arbiter).
+//! hashes differ, the checksums of the keys are heard first, then the [logs](super::arbiter), and only then
+//! the [numbers](super::vote).
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::End;
@@ -23,6 +22,7 @@ use super::epochs::pending_start;
 use super::peers::Ask;
 use super::rejoin::count_voters;
 use super::state::Supervisor;
+use super::vote::{Answer, Verdict, Vote, judge, poll};
 use crate::client::checksum::{verify, verify_companions};
 use crate::etcd::kv::Range;
 use crate::etcd::membership::{GetHash, GetStatus, Hash, ListMembers, Ping};
@@ -43,24 +43,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 /// It then leaves the others this long to compare too, as they may have no majority once it has stopped.
 const TIME_TO_COMPARE: Duration = Duration::from_millis(150);
 const PAGE_KEYS: u64 = 10_000;
-
-/// What a member holds at one revision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Answer {
-    /// Only hashes of histories that were compacted to the same point can be compared.
-    Hash { hash: u32, compacted: i64 },
-    /// There is no such revision.
-    Nothing,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
-    Sound,
-    Damaged,
-    /// As many agree as disagree.
-    Disputed,
-    Unknown,
-}
 
 /// Returns when probation is over, or the database has proved to be damaged.
 pub(super) async fn check(supervisor: &Supervisor) -> End {
@@ -177,22 +159,28 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
     // A member that serves hears everybody, as a majority may have the same damage.
     let enough = if supervisor.is_on_probation() { majority(members) } else { members };
     let ask = async |member| ask(&connect(supervisor, member).await?, &at).await;
+    let copy = supervisor.files.copy_stamp();
     let Some((own, others)) = poll((0..members).map(ask), me, enough).await else {
         return Ok(Verdict::Unknown);
     };
-    if others.iter().all(|&(_, answer)| answer == own) {
-        return Ok(judge(own, &Vec::from_iter(others.iter().map(|&(_, answer)| answer))));
+    if others.iter().all(|(_, it)| it.answer == own.answer) {
+        if others.len() + 1 == members
+            && let Err(error) = supervisor.files.confirm_copy(copy)
+        {
+            tracing::warn!("cannot write to --dir: {error}");
+        }
+        return Ok(judge(own, &Vec::from_iter(others.iter().map(|it| it.1))));
     }
     // Before the search, which finds out who has failed meanwhile, and so has no say.
-    let side = |answer| {
+    let side = |vote: Vote| {
         let all = others.iter().copied().chain([(me, own)]);
-        Vec::from_iter(all.filter(|it| it.1 == answer).map(|it| it.0))
+        Vec::from_iter(all.filter(|it| it.1.answer == vote.answer).map(|it| it.0))
     };
-    let ask_log = async |&(_, answer): &(usize, Answer)| {
-        if answer == own {
-            return None;
-        }
-        who_is_wrong(supervisor, [&side(own), &side(answer)], at.revision).await
+    let ask_log = async |&(_, other): &(usize, Vote)| match (own.is_malformed, other.is_malformed) {
+        _ if other.answer == own.answer => None,
+        (true, false) => Some(Wrong::Own),
+        (false, true) => Some(Wrong::Other),
+        _ => who_is_wrong(supervisor, [&side(own), &side(other)], at.revision).await,
     };
     let wrong = join_all(others.iter().map(|it| timeout(SEARCH_TIMEOUT, ask_log(it)))).await;
     let wrong: Vec<_> = wrong.into_iter().map(|it| it.ok().flatten()).collect();
@@ -207,7 +195,7 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
     let (has_own_flaw, others) = tokio::join!(is_flawed(me), join_all(searches));
     let others: Vec<_> = others.into_iter().flatten().collect();
     let has_own_flaw = has_own_flaw == Some(true) || wrong.contains(&Some(Wrong::Own));
-    Ok(match (has_own_flaw, others.iter().any(|&answer| answer != own)) {
+    Ok(match (has_own_flaw, others.iter().any(|it| it.answer != own.answer)) {
         (true, true) => Verdict::Damaged,
         (true, false) => Verdict::Disputed,
         (false, differs) => {
@@ -230,34 +218,8 @@ async fn connect(supervisor: &Supervisor, member: usize) -> Option<Connection> {
     }
 }
 
-/// This member's answer, and those of the others that can be compared with it. Stops once `enough` agree.
-///
-/// All are asked at once: a store that is half full is compacted sooner than a large database is hashed.
-async fn poll(
-    asks: impl Iterator<Item = impl Future<Output = Option<Answer>>>,
-    me: usize,
-    enough: usize,
-) -> Option<(Answer, Vec<(usize, Answer)>)> {
-    let mut asks: FuturesUnordered<_> =
-        asks.enumerate().map(async |(member, ask)| (member, ask.await)).collect();
-    let (mut own, mut others) = (None, Vec::new());
-    while let Some((member, answer)) = asks.next().await {
-        if member == me {
-            own = Some(answer?);
-        } else {
-            others.extend(answer.map(|answer| (member, answer)));
-        }
-        if own.is_some() && others.iter().filter(|it| Some(it.1) == own).count() + 1 >= enough {
-            break;
-        }
-    }
-    let own @ Answer::Hash { compacted, .. } = own? else { return None };
-    others.retain(|it| !matches!(it.1, Answer::Hash { compacted: to, .. } if to != compacted));
-    Some((own, others))
-}
-
 /// What a member holds at the revision of `at`. `None` if it does not answer, or has compacted that.
-async fn ask(member: &Connection, at: &Header) -> Option<Answer> {
+async fn ask(member: &Connection, at: &Header) -> Option<Vote> {
     // After this it has applied all that this member had.
     timeout(READ_TIMEOUT, member.call(ListMembers { linearizable: true })).await.ok()?.ok()?;
     let header = timeout(READ_TIMEOUT, member.call(GetStatus {})).await.ok()?.ok()?.header;
@@ -265,7 +227,7 @@ async fn ask(member: &Connection, at: &Header) -> Option<Answer> {
         return None;
     }
     if header.revision < at.revision {
-        return Some(Answer::Nothing);
+        return Some(Vote { answer: Answer::Nothing, is_copy: false, is_malformed: false });
     }
     let hashing = async {
         // Asked for the revision of its last compaction, etcd gives a hash from before that.
@@ -277,11 +239,11 @@ async fn ask(member: &Connection, at: &Header) -> Option<Answer> {
         }
         member.call(GetHash { revision: at.revision }).await
     };
-    let Hash { hash, compact_revision, .. } = tokio::select! {
+    let Hash { hash, compact_revision, is_copy, is_malformed, .. } = tokio::select! {
         hash = hashing => hash.ok()?,
         () = falls_silent(member) => return None,
     };
-    Some(Answer::Hash { hash, compacted: compact_revision })
+    Some(Vote { answer: Answer::Hash { hash, compacted: compact_revision }, is_copy, is_malformed })
 }
 
 /// Whether any key fails its checksum.
@@ -309,42 +271,12 @@ async fn falls_silent(connection: &Connection) {
     }
 }
 
-/// Where checksums show nothing, the largest group of two or more is taken to be right.
-fn judge(own: Answer, others: &[Answer]) -> Verdict {
-    let count = |answer| others.iter().filter(|&&other| other == answer).count();
-    let ours = count(own) + 1;
-    let rivals = others.iter().filter(|&&other| other != own).map(|&other| count(other)).max();
-    match rivals.unwrap_or(0) {
-        rivals if ours >= 2 && ours > rivals => Verdict::Sound,
-        rivals if rivals > ours => Verdict::Damaged,
-        0 => Verdict::Unknown,
-        _ => Verdict::Disputed,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tokio::sync::Barrier;
 
     use super::*;
     use crate::supervisor::decision::Disk;
-
-    fn hash(hash: u32) -> Answer {
-        Answer::Hash { hash, compacted: 5 }
-    }
-
-    #[test]
-    fn no_member_is_asked_only_after_another_has_finished_hashing() {
-        let all_have_begun = Barrier::new(3);
-        let ask = async |compacted| {
-            all_have_begun.wait().await;
-            Some(Answer::Hash { hash: 1, compacted })
-        };
-        let mut polling = std::pin::pin!(poll([5, 6, 5].into_iter().map(ask), 0, 3));
-        let polled = (0..3).find_map(|_| polling.as_mut().now_or_never());
-        assert_eq!(polled, Some(Some((hash(1), vec![(2, hash(1))]))));
-    }
 
     #[tokio::test]
     async fn probation_does_not_end_under_a_member_that_is_starting() {
@@ -370,22 +302,5 @@ mod tests {
         assert!(waits(is_leaving, Stage::Led, true) && !waits(is_leaving, Stage::Led, false));
         // One that never starts holds nobody up for good.
         wait(is_starting, Stage::Waiting, false).await;
-    }
-
-    #[test]
-    fn the_largest_group_is_right_and_nobody_is_right_alone() {
-        let cases: [(&[u32], _); 7] = [
-            (&[], Verdict::Unknown),
-            (&[1], Verdict::Sound),
-            (&[2], Verdict::Disputed),
-            (&[1, 2], Verdict::Sound),
-            (&[2, 2], Verdict::Damaged),
-            (&[1, 2, 2], Verdict::Disputed),
-            (&[1, 2, 2, 2], Verdict::Damaged),
-        ];
-        for (others, expected) in cases {
-            let answers: Vec<_> = others.iter().copied().map(hash).collect();
-            assert_eq!(judge(hash(1), &answers), expected, "{others:?}");
-        }
     }
 }

@@ -4,6 +4,7 @@
 //! etcd/                etcd's own data
 //! etcd/member/owner    the name of the member that it belongs to
 //! etcd/member/damaged  there once its database was found to differ from the others'
+//! etcd/member/copied   there from when etcd is sent a database until every member has agreed with it
 //! etcd/member/alone    there from `force-start --alone` until the member serves
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
@@ -30,6 +31,7 @@ use super::wal::Wal;
 
 const OWNER: &str = "etcd/member/owner";
 const DAMAGED: &str = "etcd/member/damaged";
+const COPIED: &str = "etcd/member/copied";
 const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
@@ -97,6 +99,16 @@ impl Files {
     /// Blocks for as long as the disk hangs.
     pub fn try_writing(&self) -> io::Result<()> {
         File::create(self.0.join("lock"))?.sync_all()
+    }
+
+    /// Changes with each database that etcd is sent. `None` unless it holds a copy.
+    pub fn copy_stamp(&self) -> Option<Stamp> {
+        stamp(&self.0.join(COPIED)).ok()
+    }
+
+    /// Call it once every member has agreed with the copy that had this stamp.
+    pub fn confirm_copy(&self, compared: Option<Stamp>) -> io::Result<()> {
+        if self.copy_stamp() == compared { self.set(COPIED, None) } else { Ok(()) }
     }
 
     fn has(&self, name: &str) -> bool {

@@ -30,6 +30,7 @@ mod process;
 mod rejoin;
 mod standing;
 mod state;
+mod vote;
 mod wal;
 
 use std::convert::Infallible;

@@ -1,0 +1,49 @@
+// A member that is sent its leader's database is sent that one's damage too. So it is no second witness, until its
+// supervisor has seen every member agree with it.
+package main
+
+import (
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// The supervisor's data.rs removes it.
+func copyMark(etcd *etcdserver.EtcdServer) string {
+	return filepath.Join(etcd.Cfg.MemberDir(), "copied")
+}
+
+func isCopy(etcd *etcdserver.EtcdServer) bool {
+	_, err := os.Stat(copyMark(etcd))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Takes no database before the mark is on the disk.
+func markCopies(etcd *etcdserver.EtcdServer, peers http.Handler) http.Handler {
+	return http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+			if err := touch(copyMark(etcd)); err != nil {
+				http.Error(reply, err.Error(), http.StatusInternalServerError)
+				return
+			}
+		}
+		peers.ServeHTTP(reply, request)
+	})
+}
+
+func touch(path string) error {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return folder.Sync()
+}
