@@ -233,6 +233,31 @@ async fn a_command_whose_reader_has_left_ends_with_its_own_verdict() {
     }
 }
 
+/// Any member that finds its own quota exceeded stops the writes of all.
+#[tokio::test]
+async fn a_restore_waits_for_room_at_a_follower_too() {
+    let mut members = Members::new(3);
+    members.flags = vec!["--quota-mib=32".into()];
+    members.start_all().await;
+    let mut writer = Writer { record_bytes: 100_000, ..Writer::new(&members).await };
+    writer.save(190).await;
+    assert!(members.tool(&["backup"]).await.status.success());
+    let late = (members.leader().await + 1) % 3;
+    members.says(late, "serving").await;
+    members.signal_supervisor(late, Signal::STOP);
+    let restore = members.tool(&["restore", "--replace", "--epoch=1"]);
+    let go_on = async {
+        for member in members.all().filter(|&it| it != late) {
+            members.says(member, "raising the quota").await;
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        members.signal_supervisor(late, Signal::CONT);
+    };
+    let (restored, ()) = tokio::join!(restore, go_on);
+    assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+    writer.check().await;
+}
+
 #[tokio::test]
 async fn a_store_that_is_over_half_full_begins_a_new_epoch() {
     let mut members = Members::new(3);

@@ -215,23 +215,30 @@ async fn switch(
     Ok(false)
 }
 
-/// The old epoch stays until the new one is whole, so both must fit.
+/// The old epoch stays until the new one is whole, so both must fit. Any member that finds its own quota
+/// exceeded stops the writes of all.
 async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
     let deadline = Instant::now() + ROOM_TIMEOUT;
-    let mut has_asked = false;
+    let (mut has_asked, mut quotas) = (false, claim.client.router.quotas());
     loop {
         let is_late = Instant::now() >= deadline;
+        // One that has fallen silent meanwhile may come back as it was.
+        for (last, now) in quotas.iter_mut().zip(claim.client.router.quotas()) {
+            *last = now.or(last.filter(|_| !is_late));
+        }
         let needed = match claim.client.router.status() {
             Some(it) => {
-                let is_watched = it.used_bytes * super::WATCHED_FROM_ONE_IN > it.quota_bytes;
+                let least =
+                    quotas.iter().flatten().fold(it.quota_bytes, |least, &it| least.min(it));
+                let is_watched = it.used_bytes * super::WATCHED_FROM_ONE_IN > least;
                 // etcd leaves its pages partly empty, and tenants go on writing.
-                let slack = if is_watched { bytes as u64 / 2 + it.quota_bytes / 20 } else { 0 };
+                let slack = if is_watched { bytes as u64 / 2 + least / 20 } else { 0 };
                 let needed = it.used_bytes + bytes as u64 + slack;
                 // The old epoch then leaves a tombstone for each key, and releases for its ports. That is
                 // only an estimate, so it stops no restore that gets no room.
                 let may_ask = it.lasting_quota_bytes > 0 && !is_late;
                 let wanted = needed.max(if may_ask { it.used_bytes * 5 / 2 } else { 0 });
-                if wanted <= it.quota_bytes || it.quota_bytes == 0 {
+                if wanted <= least || least == 0 {
                     return Ok(());
                 }
                 if is_watched && !std::mem::replace(&mut has_asked, true) {

@@ -171,6 +171,13 @@ impl Router {
         Some(status.clone())
     }
 
+    /// The quota of each member, if it answers.
+    pub fn quotas(&self) -> Vec<Option<u64>> {
+        let quota =
+            |it: &Probe| if let Probe::Up(_, it) = it { Some(it.quota_bytes) } else { None };
+        self.probes.borrow().iter().map(quota).collect()
+    }
+
     /// Whether no member has a leader, and that is known from more than silence.
     pub fn is_down(&self) -> bool {
         let probes = self.probes.borrow();
