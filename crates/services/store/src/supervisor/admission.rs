@@ -1,5 +1,6 @@
 //! Holds back a member whose disk is unverified: gathers what [`decide`] needs, until it allows a start.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -87,8 +88,8 @@ pub(super) async fn can_do_without(supervisor: &Supervisor) -> bool {
     match find_majority(supervisor, &reports).await {
         Some(majority) => {
             // Whatever has filled the file system would also take the room of the deleted files.
-            let is_full =
-                supervisor.data.lock().free_bytes().is_ok_and(|it| it < 2 * SEGMENT_BYTES);
+            let is_full = supervisor.lacks_room.lock().load(Ordering::Relaxed)
+                && supervisor.data.lock().free_bytes().is_ok_and(|it| it < 2 * SEGMENT_BYTES);
             !is_full && check_room(supervisor, &majority).await.is_ok()
         }
         None => {

@@ -1,7 +1,8 @@
 //! What the supervisor's tasks share.
 
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use meshgate_telemetry::Health;
@@ -85,6 +86,8 @@ pub(super) struct Supervisor {
     pub worked_at: Mutex<Option<Instant>>,
     /// Its database differs from another's, and nobody can tell which is right.
     pub is_disputed: Mutex<bool>,
+    /// Whether the latest etcd has said that its file system is full.
+    pub lacks_room: Mutex<Arc<AtomicBool>>,
     /// Another member asks that etcd be stopped for a moment.
     pub stand_back: Notify,
     pub metrics: Metrics,
@@ -114,6 +117,7 @@ impl Supervisor {
             private_address: Mutex::default(),
             worked_at: Mutex::default(),
             is_disputed: Mutex::default(),
+            lacks_room: Mutex::default(),
             stand_back: Notify::new(),
             metrics: Metrics::default(),
             health: Health::default(),
