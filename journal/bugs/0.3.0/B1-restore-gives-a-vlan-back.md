@@ -15,5 +15,5 @@ A wiped store cannot say which VLANs have changed projects, and to withhold all 
 
 - **Fix:** every new epoch marks its bridged networks as in doubt, until no host can have a forgotten port. Only a host that carried such a network just before goes on with it.
 - **Test:** `a_segment_in_doubt_is_bridged_only_by_a_host_that_has_carried_it_all_along`, `a_wiped_store_doubts_its_vlans_until_every_host_has_caught_up`, and the case B1b.
-- **Cost:** meanwhile a host that is new to that tenant, or has lost its earlier config, carries nothing on those networks, although their ports read `ACTIVE`. That lasts a second or two, or after a lost store until each silent host is retired.
+- **Cost:** meanwhile a host that is new to that tenant, or has lost its earlier config, carries nothing on those networks, and [their ports are `DOWN`](B1c-active-on-a-network-in-doubt.md). That lasts a second or two, or after a lost store until each silent host is retired.
 - **Rejected:** marking a network that has no VM's device. A revived VM can start before the API servers have looked.

@@ -82,7 +82,8 @@ def unplugged():
     time.sleep(5)
     trace, arrived = lab.run(f"trace {guest.port} {machine.ip} --udp 7000"), len(send(guest, machine, 10, port=7000))
     drops = [it for it in lab.cloud.health("h0", path="/metrics")[1].splitlines() if "no_physical_network" in it]
-    return (trace.returncode == 0) != (arrived > 0), (
+    is_blamed = "--physical-network is down" in str(lab.problems())
+    return (trace.returncode == 0) != (arrived > 0) or is_blamed == (arrived > 0), (
         f"{arrived} of 10 arrive; the trace ends with {trace.stdout.splitlines()[-1:]}; "
         f"status has the problems {lab.problems()}; the port is {lab.guests.status(guest)}; the host counts {drops}"
     )

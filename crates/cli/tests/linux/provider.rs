@@ -220,7 +220,15 @@ fn guests_on_a_flat_network_talk_with_its_physical_machines_through_their_firewa
     for words in [format!("{port} {FAR} --tcp 80"), format!("{ROUTER} {port} --tcp {OPEN_PORT}")] {
         eventually("a trace says so", || trace(words.clone()).contains("no_physical_network"));
     }
+    let is_blamed = || {
+        let status = site.cloud.meshgate("status").1;
+        status
+            .lines()
+            .any(|it| it.contains("--physical-network is down") && it.ends_with(" host-0"))
+    };
+    eventually("the status says so", is_blamed);
     site.cloud.fleet.run("ip link set host-0 up");
+    eventually("the status no longer says so", || !is_blamed());
     eventually("it is back", || !trace(format!("{port} {FAR} --tcp 80")).contains("DROPPED"));
 
     let open = [guest.call(FAR, router).0];

@@ -39,6 +39,9 @@ pub struct Device {
     /// The host has seen it made, or its carrier change, since it learnt of that placement.
     #[schema(7)]
     pub has_started_anew: bool,
+    /// The host does not carry the port's provider network, as when that is [in doubt](meshgate_model::Network::is_in_doubt).
+    #[schema(8)]
+    pub is_cut_off: bool,
 }
 
 /// Makes a host's lists, and remembers from one to the next which devices [have started

@@ -117,7 +117,7 @@ impl Role for HostShell {
                 (freshness.revision, freshness.echo),
                 now,
             );
-            self.vms.taps.iter_mut().for_each(Taps::on_config);
+            self.vms.on_config();
         }
     }
 
@@ -298,7 +298,7 @@ impl Role for HostShell {
             self.vms.set_sightings(sightings);
         }
         // Without its config, a host does not know which devices to look for.
-        self.host.id().and_then(|_| self.vms.take_changed_devices())
+        self.host.id().and_then(|_| self.vms.take_changed_devices(|it| self.host.is_cut_off(it)))
     }
 
     fn flush(&mut self) {
@@ -338,6 +338,10 @@ impl Inspect for HostShell {
 
     fn is_hook_missing(&self) -> bool {
         self.vms.taps.as_ref().is_some_and(Taps::is_hook_missing)
+    }
+
+    fn is_physical_device_missing(&self) -> bool {
+        self.vms.physical.missing() > 0
     }
 
     fn proxy_trouble(&self, now: Duration) -> ProxyTrouble {

@@ -307,6 +307,11 @@ fn warnings(status: &Status, view: &View, blame: &Blame) -> impl Iterator<Item =
              fail; install it as docs/operating/hypervisors.md says",
         ),
         name(
+            hosts.iter().filter(|it| it.warnings.physical_device_missing),
+            "a device of --physical-network is down or gone, so VMs reach no physical machine \
+             there; the agent's log names it",
+        ),
+        name(
             hosts.iter().filter(|it| it.warnings.proxy.is_down),
             "proxy down, so guests get no metadata and no DNS; start meshgate-proxy",
         ),
