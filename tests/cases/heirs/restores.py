@@ -51,7 +51,9 @@ def vlan():
     lab.api.must("DELETE", f"/networks/{network.id}")
     former = lab.vm("green", lab.provider("green", "172.20.9.0/24", vlan=100), "h0")
     restore(lab)
-    return verdict(lambda: lab.vm("blue", network, "h1", fixed_ips=[{"ip_address": "172.20.9.77"}]), former)
+    # A port on a network that is withheld reads DOWN. Its guest sends all the same.
+    addresses = [{"ip_address": "172.20.9.77"}]
+    return verdict(lambda: lab.vm("blue", network, "h1", may_stay_down=not CONTROL, fixed_ips=addresses), former)
 
 
 def public():

@@ -121,7 +121,7 @@ class Lab:
         sh(f"{NO_IPV6}; ip link set lo up; ip link set eth0 mtu 1370 up; ip addr add {ip}/24 dev eth0", name)
         return types.SimpleNamespace(ns=name, ip=ip)
 
-    def vm(self, project, network, host, **more):
+    def vm(self, project, network, host, may_stay_down=False, **more):
         more = {"device_id": str(uuid.uuid4()), "security_groups": [self.group(project)]} | more
         port = self.api.create(project, "port", network_id=network.id, **more)
         guest = Guest(types.SimpleNamespace(name=project), next(self.numbers), 0)
@@ -131,7 +131,10 @@ class Lab:
         self.guests.bind(guest, host)
         self.guests.boot(guest, host)
         self.guests.all.append(guest)
-        self.guests.wait_until_active(guest)
+        if may_stay_down:
+            wait_for(lambda: self.guests.status(guest) == "ACTIVE", 10)
+        else:
+            self.guests.wait_until_active(guest)
         return guest
 
     def floating(self, project, port):
