@@ -9,7 +9,17 @@
 
 Those hosts are not entered among the port's earlier bindings, whose order says which host to freeze.
 
-## A lost store (open)
+## A lost store
 
 A lost store cannot name the erased host, and nor can a live one if the move comes while the command runs. If that host has no other VM of the tenant, it is no longer sent the tenant, and the restore rotates the keys.
-It could ask the store to be entered. But nothing in the store tells it from a stolen host that names any port, and it would be given that tenant's keys. So its connections end, unless the operator binds the port there first. The case BE6c is expected to fail.
+
+- **Fix:** an API server keeps the latest store that it has seen until an epoch begins, and then gives each port the hosts that it lacks (`writer/follow/last_hosts.rs`).
+- **Test:** `a_server_that_outlives_the_store_names_the_hosts_that_a_port_has_had_since_the_backup`, and the case BE6d.
+- **Cost:** while the store is empty or old, each server holds the last one in memory too.
+
+## The API servers restart too (open)
+
+That fix was built for the case BE6c, and failed it: there the servers restart with the store. Saving every move in their state files would not help either, if they share the store's disks.
+
+Only the host then knows. It could ask to be entered, but nothing in the backup tells it from a stolen host that names any port, and it would be given that tenant's keys.
+Its receipt for those keys shows only that it once had the tenant, and to go by that would undo the rotation for a thief. So its connections end, unless the operator binds the port there first. The case BE6c is expected to fail.

@@ -52,9 +52,9 @@ class World:
             self.guests = Guests(self.cloud, self.api, self.traffic, random.Random())
             self.red, self.green, self.blue = self.guests.tenants
 
-    def restore_into_wiped_store(self):
+    def restore_into_wiped_store(self, forget=True):
         flags = self.cloud.rebuild_flags()
-        empty_store(self.cloud, forget=True)
+        empty_store(self.cloud, forget)
         self.cloud.command(f"restore {WORK}/backup --epoch 1000 {flags}")
         if not wait_for(lambda: self.api.call("GET", "/networks").ok, 30):
             raise Incomplete("the epoch did not open")

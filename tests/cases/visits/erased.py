@@ -7,7 +7,7 @@
     paused  as `third`, but the guest is paused throughout. In the control it runs.
 
 In the last two, and in the controls of the first two, the backup has another VM of the tenant on h1.
-With `whole`, it waits for a minute. With `wiped`, the store has lost all its disks.
+With `whole`, it waits for a minute. With `wiped`, the store has lost all its disks, and the API servers restart unless it is `remembered`.
 """
 
 import pathlib
@@ -36,7 +36,7 @@ def case():
     need(vm.paused or not compare(talks, before)[0], "the first move ended them")
     time.sleep(3)
     if "wiped" in sys.argv:
-        rig.World.restore_into_wiped_store(lab)
+        rig.World.restore_into_wiped_store(lab, forget="remembered" not in sys.argv)
     else:
         lab.cloud.restore(5)
     need(wait_for(lambda: all(lab.cloud.healthy(it) for it in lab.cloud.nodes), 40), "the cloud did not open")

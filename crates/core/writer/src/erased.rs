@@ -107,8 +107,11 @@ fn objects(snapshot: &mut Snapshot) -> impl Iterator<Item = (TenantId, Id, &mut 
     })
 }
 
-/// Adds the hosts that the `live` port has had since. They then keep its tenant, and its next host asks them.
-fn note_erased_hosts(port: &mut meshgate_model::Port, live: &meshgate_model::Port) {
+/// The hosts that the `live` port has had since, latest first.
+pub(crate) fn hosts_lacked(
+    port: &meshgate_model::Port,
+    live: &meshgate_model::Port,
+) -> Vec<HostRef> {
     let previous = live.detail.iter().flat_map(|it| &it.previous);
     let bindings = live.prepared.iter().chain(&live.binding).chain(previous);
     let mut new = Vec::<HostRef>::new();
@@ -117,6 +120,12 @@ fn note_erased_hosts(port: &mut meshgate_model::Port, live: &meshgate_model::Por
             new.push(host);
         }
     }
+    new.truncate(MAX_PREVIOUS_BINDINGS);
+    new
+}
+
+/// Those hosts then keep its tenant, and its next host asks them.
+pub(crate) fn note_hosts(port: &mut meshgate_model::Port, mut new: Vec<HostRef>) {
     if !new.is_empty() {
         new.extend(port.erased_hosts());
         new.truncate(MAX_PREVIOUS_BINDINGS);
@@ -147,7 +156,7 @@ impl View {
                         });
                 }
                 Object::Port(old) if let Some(live) = tenant.and_then(|it| it.get::<Port>(id)) => {
-                    note_erased_hosts(old, &live.object);
+                    note_hosts(old, hosts_lacked(old, &live.object));
                 }
                 _ => {}
             }

@@ -262,6 +262,13 @@ impl<'a> Batch<'a> {
                         Ok(())
                     });
                 }
+                let ports = context.view.lacking_last_hosts(draft.tenant());
+                for (id, port) in ports.into_iter().take(UPKEEP_RECORDS) {
+                    let _ = draft.attempt(context, addresses, |edit| {
+                        edit.put(id, port);
+                        Ok(())
+                    });
+                }
                 let (view, tenant) = (context.view, draft.tenant());
                 let routers = mending::waiting_routers(tenant, |id| view.tenant(id));
                 for id in [

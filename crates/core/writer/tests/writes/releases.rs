@@ -149,6 +149,24 @@ fn a_ports_public_address_outlasts_its_quarantine_while_its_host_is_cut_off() {
 }
 
 #[test]
+fn a_ports_public_address_has_its_quarantine_although_every_host_has_the_release() {
+    for kind in ["port", "floatingip"] {
+        let rig = &mut start();
+        let public = &rig.public.clone();
+        let address = released(rig, "red", public);
+        let floating = json!({"project_id": "green", "floating_network_id": public, "floating_ip_address": address});
+        let claim = || match kind {
+            "port" => port("green", public, Some(&address)),
+            _ => post("admin", kind, floating.clone()),
+        };
+        for (seconds, status) in [(4, 409), (5, 201)] {
+            (0..seconds).for_each(|_| hear(rig, &BOTH));
+            assert_eq!(run(rig, claim()).0, status, "{kind}");
+        }
+    }
+}
+
+#[test]
 fn a_vlan_stays_with_its_project_until_its_host_is_retired() {
     let rig = &mut start();
     let vlan = |rig: &mut Rig, project| {
@@ -670,31 +688,66 @@ fn a_restored_port_names_the_hosts_that_it_has_had_since_the_backup() {
 }
 
 #[test]
-fn what_a_dead_host_withholds_counts_against_the_project_that_gave_it_up() {
+fn a_server_that_outlives_the_store_names_the_hosts_that_a_port_has_had_since_the_backup() {
     let rig = &mut start();
     let network = &unshared(rig);
-    let (made, _) = vm(rig, "blue", network);
+    let ((made, _), backup) = (vm(rig, "blue", network), rig.store.clone());
     let path = format!("ports/{}", made["id"].as_str().unwrap());
-    let edit = |rig: &mut Rig, port| {
-        rig.feed(0);
-        run(rig, write("blue", "PUT", &path, json!({"port": port}), None)).0
-    };
-    let pairs = |n: u8, count: u8| {
-        let pair = |it| json!({"ip_address": "10.0.0.2", "mac_address": format!("02:00:00:00:{n:02x}:{it:02x}")});
-        Vec::from_iter((0..count).map(pair))
-    };
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}));
+    rig.feed(0);
+    rig.servers[0].cache.reset(&Snapshot::default(), rig.now).unwrap();
+    lose_store(rig, backup);
+    let revision = rig.store.revision;
+    hear(rig, &OTHER);
+    assert!(rig.store.log.iter().all(|it| it.revision <= revision || it.changes.is_empty()));
+    let hosts = objects(&rig.store.snapshot()).find_map(|it| match it {
+        Object::Port(port) => Some(Vec::from_iter(port.own_hosts())),
+        _ => None,
+    });
+    assert_eq!(hosts, Some(BOTH.map(|it| rig.agent(it)).into()));
+}
+
+/// Gives a port on `host-0` so many pairs, with MACs of that round.
+fn replace_pairs(rig: &mut Rig, port: &Value, round: u8, count: u8) -> u16 {
+    let path = format!("ports/{}", port["id"].as_str().unwrap());
+    let pair = |it| json!({"ip_address": "10.0.0.2", "mac_address": format!("02:00:00:00:{round:02x}:{it:02x}")});
+    let body = json!({"port": {"allowed_address_pairs": Vec::from_iter((0..count).map(pair))}});
+    rig.feed(0);
+    run(rig, write("blue", "PUT", &path, body, None)).0
+}
+
+/// Returns the port, and how many of 200 such edits were taken while its host was dead.
+fn churn_beside_dead_host(rig: &mut Rig) -> (Value, usize) {
+    let network = &unshared(rig);
+    let (made, _) = vm(rig, "blue", network);
     crate::limits::report_size(rig, 6 << 20);
-    let has_room = |rig: &mut Rig, n| {
+    let has_room = |&round: &u8| {
         hear(rig, &OTHER);
-        edit(rig, json!({"allowed_address_pairs": pairs(n, 32)})) == 200
+        replace_pairs(rig, &made, round, 32) == 200
     };
-    let edits = (0..200).take_while(|&n| has_room(rig, n)).count();
+    let edits = (0..200).take_while(has_room).count();
+    (made, edits)
+}
+
+#[test]
+fn what_a_dead_host_withholds_counts_against_the_project_that_gave_it_up() {
+    let rig = &mut start();
+    let (made, edits) = churn_beside_dead_host(rig);
     assert!((10..60).contains(&edits), "{edits}");
-    assert_eq!(edit(rig, json!({"allowed_address_pairs": pairs(200, 31)})), 503);
+    assert_eq!(replace_pairs(rig, &made, 200, 31), 503);
     assert_eq!(run(rig, post("green", "network", json!({}))).0, 201);
-    assert_eq!(edit(rig, json!({"allowed_address_pairs": []})), 200);
+    assert_eq!(replace_pairs(rig, &made, 200, 0), 200);
     hear(rig, &BOTH);
-    assert!(has_room(rig, 201));
+    hear(rig, &OTHER);
+    assert_eq!(replace_pairs(rig, &made, 201, 32), 200);
+}
+
+#[test]
+fn a_dead_host_stops_no_writes_of_a_project_that_gives_much_up() {
+    let (_, edits) = churn_beside_dead_host(&mut start());
+    meshgate_testkit::expect_failure("a-dead-host-uses-up-a-projects-room", || {
+        assert_eq!(edits, 200)
+    });
 }
 
 #[test]
