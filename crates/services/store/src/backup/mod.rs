@@ -20,9 +20,6 @@ use meshgate_telemetry::tell;
 pub use self::restore::{NewEpochArgs, RestoreArgs, new_epoch, restore};
 use crate::{Store, StoreArgs};
 
-/// Supervisors look for an epoch that needs room once this part of the quota is in use.
-pub(crate) const WATCHED_FROM_ONE_IN: u64 = 8;
-
 /// Saves the whole store, as of one moment, to a file. Writes go on meanwhile.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {

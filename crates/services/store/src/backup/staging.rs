@@ -230,18 +230,19 @@ async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
             Some(it) => {
                 let least =
                     quotas.iter().flatten().fold(it.quota_bytes, |least, &it| least.min(it));
-                let is_watched = it.used_bytes * super::WATCHED_FROM_ONE_IN > least;
                 // etcd leaves its pages partly empty, and tenants go on writing.
-                let slack = if is_watched { bytes as u64 / 2 + least / 20 } else { 0 };
-                let needed = it.used_bytes + bytes as u64 + slack;
+                let with_slack = it.used_bytes + bytes as u64 * 3 / 2 + least / 20;
+                // Next to nothing is put at risk in a store that is all but empty.
+                let is_in_use = it.used_bytes > least / 8;
+                let needed = if is_in_use { with_slack } else { it.used_bytes + bytes as u64 };
                 // The old epoch then leaves a tombstone for each key, and releases for its ports. That is
                 // only an estimate, so it stops no restore that gets no room.
                 let may_ask = it.lasting_quota_bytes > 0 && !is_late;
-                let wanted = needed.max(if may_ask { it.used_bytes * 5 / 2 } else { 0 });
+                let wanted = if may_ask { with_slack.max(it.used_bytes * 5 / 2) } else { needed };
                 if wanted <= least || least == 0 {
                     return Ok(());
                 }
-                if is_watched && !std::mem::replace(&mut has_asked, true) {
+                if !std::mem::replace(&mut has_asked, true) {
                     claim.ask_for_room().await?;
                 }
                 Some(needed)

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::peers::{Ask, Link};
 use super::process::Launch;
@@ -65,7 +65,8 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
             (tenders.store, tenders.by_prefix) = Default::default();
         }
         if let Some(status) = status.as_ref().filter(|_| !supervisor.is_on_probation()) {
-            _ = tenders.make_room(&supervisor, status).await;
+            // A read that meets an outage must not hold up a forced start.
+            _ = timeout(READ_TIMEOUT, tenders.make_room(&supervisor, status)).await;
         }
         // A database that is not checked yet must not be copied into a new epoch.
         let leads = |it: &Status| it.is_leader() && !supervisor.is_on_probation();
@@ -128,9 +129,6 @@ impl Tenders {
     /// The old epoch stays until the new one is whole, and nobody can delete anything from a closed store.
     /// Every member applies its own quota, so each does this.
     async fn make_room(&mut self, own: &Supervisor, status: &Status) -> anyhow::Result<()> {
-        if status.used_bytes * crate::backup::WATCHED_FROM_ONE_IN <= own.config.quota_bytes() {
-            return Ok(());
-        }
         let is_tight = status.used_bytes * 5 / 2 > own.config.quota_bytes();
         for prefix in self.list_prefixes(own).await? {
             if self.tender(own, prefix).await?.needs_room(is_tight).await? {
