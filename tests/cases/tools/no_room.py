@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A store that is 85% full is backed up, loses its disks, and is restored with the same --quota-mib.
+"""A store that is 88% full is backed up, loses its disks, and is restored with the same --quota-mib.
 
 In the control the disks are not lost, so the same backup goes beside the old epoch, which needs twice the room.
 """
@@ -16,7 +16,7 @@ def percent_full(lab):
 
 def case():
     lab = Lab(flags={"store": f"--quota-mib {QUOTA_MIB}"})
-    while (full := percent_full(lab)) < 85:
+    while (full := percent_full(lab)) < 88:
         network = lab.api.create("admin", "network", project_id=f"p{next(lab.numbers)}")["id"]
         lab.api.create("admin", "subnet", network_id=network, ip_version=4, cidr="10.5.0.0/20")
         lab.api.must("POST", "/ports?fields=id", {"ports": [{"network_id": network, "binding:host_id": "h1"}] * 500})
