@@ -44,9 +44,9 @@ impl State {
     /// Whether a VM runs on this host, is about to, or did.
     pub fn has_named(&self, agent: usize) -> bool {
         let details = self.ports().filter_map(|(_, port)| port.detail.as_ref());
-        let mut earlier = details.flat_map(|detail| &detail.previous);
-        self.is_placed_on(agent)
-            || earlier.any(|binding| binding.host.tunnel == Fleet::tunnel(agent))
+        let mut earlier =
+            details.flat_map(|it| it.previous.iter().map(|it| &it.host).chain(&it.erased_hosts));
+        self.is_placed_on(agent) || earlier.any(|host| host.tunnel == Fleet::tunnel(agent))
     }
 
     /// The one that guests send to.
