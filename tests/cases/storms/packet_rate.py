@@ -10,13 +10,25 @@ import time
 from lab import ARGUMENTS, Lab, now, open_socket, rig, spawn
 
 
+def connect(sender, to):
+    """In a split, only some source ports get their answers by a gateway that reaches the sender."""
+    tries, patience = (30, 0.3) if "split" in ARGUMENTS else (1, 10)
+    for _ in range(tries):
+        client = open_socket(sender.ns, socket.SOCK_STREAM)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr" if "bbr" in ARGUMENTS else b"cubic")
+        client.settimeout(patience)
+        if client.connect_ex(to) == 0:
+            client.settimeout(10)
+            return client
+        client.close()
+    raise TimeoutError(f"{sender.name} got no connection")
+
+
 def transfer(sender, receiver, address, seconds=6):
     """Bytes a second, after the first second."""
-    with open_socket(receiver.ns, socket.SOCK_STREAM) as listener, open_socket(sender.ns, socket.SOCK_STREAM) as client:
-        listener.listen()
-        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr" if "bbr" in ARGUMENTS else b"cubic")
-        client.settimeout(10)
-        client.connect((address, listener.getsockname()[1]))
+    listener = open_socket(receiver.ns, socket.SOCK_STREAM)
+    listener.listen()
+    with listener, connect(sender, (address, listener.getsockname()[1])) as client:
         server, began, total = listener.accept()[0], now(), 0
 
         def send():
