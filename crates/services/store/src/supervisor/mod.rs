@@ -203,6 +203,9 @@ impl EtcdRunner {
         let supervisor = &*self.supervisor.clone();
         tracing::info!("starting etcd {launch}");
         supervisor.set_stage(Stage::Started);
+        if !matches!(launch, Launch::Found(_) | Launch::Alone) {
+            supervisor.make_room_for_others_database().await;
+        }
         epochs::note_start(supervisor, launch).context("cannot write to --dir")?;
         let orders = supervisor.take_orders();
         supervisor.metrics.starts.inc();

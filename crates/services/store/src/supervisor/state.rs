@@ -1,10 +1,11 @@
 //! What the supervisor's tasks share.
 
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meshgate_telemetry::Health;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,10 @@ use super::peers::{Link, gather};
 use super::process::Launch;
 use crate::backup::{fleet::Fleet, milestone::LogEnd};
 use crate::etcd::Connection;
-use crate::etcd::membership::Status;
+use crate::etcd::membership::{GetStatus, Status};
 
+/// How long a start waits for another member to say how large the store is.
+const SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member works if a read through it has succeeded this recently.
 const WORKING_FOR: Duration = Duration::from_secs(3);
@@ -95,7 +98,11 @@ pub(super) struct Supervisor {
     said: Mutex<Option<String>>,
     raised_quota: OnceLock<u64>,
     /// Above the database's file, which etcd compares with its quota. A new epoch leaves that large and half empty.
-    first_quota: u64,
+    least_quota: AtomicU64,
+}
+
+fn with_headroom(file_bytes: u64) -> u64 {
+    file_bytes + file_bytes / 8
 }
 
 impl Supervisor {
@@ -103,7 +110,7 @@ impl Supervisor {
         let link = |member: &Member| Link::new(member.address, &config.credentials);
         let file = std::fs::metadata(data.files.database()).map_or(0, |it| it.len());
         Self {
-            first_quota: config.quota_bytes().max(file + file / 8),
+            least_quota: config.quota_bytes().max(with_headroom(file)).into(),
             links: config.args.members.iter().map(link).collect(),
             config,
             files: data.files.clone(),
@@ -128,7 +135,18 @@ impl Supervisor {
 
     /// The quota that etcd is started with.
     pub fn quota_bytes(&self) -> u64 {
-        self.first_quota.max(self.raised_quota.get().copied().unwrap_or(0))
+        self.least_quota.load(Ordering::Relaxed).max(self.raised_quota.get().copied().unwrap_or(0))
+    }
+
+    /// Before etcd starts. It may have missed a new epoch, and would stop the writes of all as it catches up.
+    pub async fn make_room_for_others_database(&self) {
+        let others = (0..self.links.len()).filter(|&it| it != self.config.me);
+        let ask = async |it| anyhow::Ok(self.connect_other(it).await?.call(GetStatus {}).await?);
+        let answers = FuturesUnordered::from_iter(others.map(ask));
+        let mut answers = answers.filter_map(|it| std::future::ready(it.ok()));
+        if let Ok(Some(status)) = timeout(SIZE_TIMEOUT, answers.next()).await {
+            self.least_quota.fetch_max(with_headroom(status.size_bytes), Ordering::Relaxed);
+        }
     }
 
     /// Only once, so that whatever ignores the API servers' limits cannot go on to fill the disk.
