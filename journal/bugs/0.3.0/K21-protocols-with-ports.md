@@ -26,4 +26,6 @@ Hosts tell gateways no private port, as before. A gateway reads the ports itself
 **Cost.** One more slot for each pair, on hosts and gateways, and a second look-up for a new flow.
 Nothing says which connections an older release's flow stands for. So at the upgrade a peer can choose the first, as it could have chosen any a moment before. The others wait for their opener's next packet, which in SCTP is a heartbeat.
 
+Beside a gateway of 0.3.0 that was also so after [each lost table](BE4b-pair-from-an-older-gateway.md).
+
 GRE and ESP have no field that a call and its answer must share, so their pair of addresses is their connection.

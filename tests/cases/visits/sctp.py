@@ -2,7 +2,8 @@
 """SCTP beside release 0.3.0, whose programs are in MG_LAST. The guests speak it on raw sockets.
 
 lost      the gateways are upgraded, the hosts not yet, and the VM's host loses its table. Control: nothing is upgraded.
-early     the same with an upgraded host and old gateways. Control: all are upgraded.
+early     the same with an upgraded host and old gateways, and the VM then sends once. Control: all are upgraded.
+other     as `early`, but the peer first calls a port that no rule opens.
 later     all is upgraded under an open association, and then the host loses its table. Control: it began upgraded.
 move      the VM migrates to a host of 0.3.0. Control: that host is upgraded.
 rollback  its host goes back to 0.3.0. Control: it only restarts.
@@ -60,6 +61,7 @@ def case():
     first = {
         "lost": (cloud.gateways, []),
         "early": (cloud.hosts, cloud.gateways + cloud.hosts),
+        "other": (cloud.hosts, cloud.gateways + cloud.hosts),
         "move": ([*cloud.gateways, "h0"], cloud.gateways + cloud.hosts),
         "revoked": ([*cloud.gateways, "h0"], cloud.gateways),
     }.get(how, ([], []))[rig.CONTROL]
@@ -85,7 +87,7 @@ def case():
     if how in ("later", "open"):
         run(new, *cloud.control, *cloud.gateways, *cloud.hosts)
         need(guest.send(peer, (4000, 2905)) and peer.send(guest, (2905, 4000)), "the upgrade ended it")
-    if how in ("lost", "early", "later"):
+    if how in ("lost", "early", "other", "later"):
         cloud.lose_state("h0", "empty").end()
         time.sleep(4)
     elif how in ("move", "revoked"):
@@ -96,8 +98,10 @@ def case():
         need(guest.send(peer, (4000, 2905)) and peer.send(guest, (2905, 4000)), "the move ended it")
         lab.api.must("DELETE", f"/security-group-rules/{rule['id']}", who="red")
         time.sleep(4)
-    arrived = peer.send(guest, (3333, 22) if how == "open" else (2905, 4000), 40)
-    broken = arrived if how in ("open", "revoked") else not arrived
+    if how == "early":
+        guest.send(peer, (4000, 2905), 1)
+    arrived = peer.send(guest, (3333, 22) if how in ("open", "other") else (2905, 4000), 40)
+    broken = arrived if how in ("open", "other", "revoked") else not arrived
     return broken, f"{arrived} of the peer's 40 packets arrived; {vm.host} dropped {lab.drops(vm.host)}"
 
 
