@@ -125,6 +125,24 @@ fn a_table_that_an_abandoned_run_took_is_kept_for_the_next_attempt() {
     assert!(world.works(&all[0]));
 }
 
+/// The same, but both attempts go to host 0 under one prepared binding, and find that table there.
+#[test]
+fn a_table_that_an_abandoned_run_took_on_its_own_host_is_taken_again() {
+    let (mut world, vm, all) = talking();
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.move_to(vm, 1);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.network = Box::new(|_| (1, false));
+    resume(&mut world, vm, 0);
+    assert!(world.works(&all[0]));
+    world.answers_probes = false;
+    world.fall_back(vm);
+    world.settle();
+    world.migrate(vm, 0);
+    resume(&mut world, vm, 0);
+    assert!(world.works(&all[0]));
+}
+
 /// Host 0 is never frozen, and gets its binding back.
 #[test]
 fn a_table_whose_term_is_overtaken_forgets_its_datagrams_and_asks_again() {
