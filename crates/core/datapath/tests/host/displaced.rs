@@ -18,7 +18,7 @@ fn forward(world: &mut World, vm: ObjectRef, port: u16) {
     world.edit(|cloud| cloud.detail(vm).forwards = vec![forward]);
 }
 
-fn shrink_table(world: &mut World, host: usize, flows: usize) {
+pub fn shrink_table(world: &mut World, host: usize, flows: usize) {
     world.hosts[host] = Node::new(host, 64 * flows);
     world.publish();
 }
