@@ -221,8 +221,9 @@ impl Executor {
     ) -> Option<Evidence> {
         let local = self.view().active(port)?;
         let own = self.flows.find(local.index(), &tuple, self.now).map(|it| it.flow);
+        // Without a flow, the datagram is of an earlier life, whose picks this table may lack.
         let is_whole = local.has_stayed_long(self.now)
-            || !local.may_lack_picks(self.now) && own.is_none_or(|it| it.pick() == Pick::Sure);
+            || !local.may_lack_picks(self.now) && own.is_some_and(|it| it.pick() == Pick::Sure);
         let claimant = ObjectRef { id: claim.member, ..port };
         let Some((id, _)) = self.view().pool_of(claimant) else {
             return Some(Evidence::default());

@@ -510,3 +510,28 @@ fn a_member_keeps_the_flows_of_a_run_without_a_name_whose_host_is_silent_two_mov
     site.wait(21_000);
     assert_eq!(receiver(&mut site, &flow), Some(flow.server));
 }
+
+/// Seed 7000021001382. The client is a member too, so its datagram follows that port to its next host.
+#[test]
+fn a_datagram_that_outlasts_its_clients_life_reaches_no_second_member() {
+    let mut site = Site::new(false, 2);
+    let client = site.members[1].1;
+    site.edit_member(1, |it| it.weight = 0);
+    let flow = site.world.connect(client, VIP, UDP).unwrap();
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.world.hosts[0].kill();
+    site.world.restart(1, Disk::Empty);
+    site.world.send_rarp(client);
+    site.wait(2_000);
+    site.world.inject(client, &flow.request.bytes());
+    site.wait(300);
+    site.world.network = Box::new(|it| (usize::from(it.from != 1 || it.is_data()), false));
+    site.world.edit(|cloud| {
+        cloud.bind(client, 2);
+        cloud.runs_on.remove(&client);
+    });
+    site.world.cloud.runs_on.insert(client, 2);
+    site.world.boot(client);
+    site.wait(1_000);
+    assert_eq!(receivers(&mut site), [1], "only the answer to its DHCP request");
+}
