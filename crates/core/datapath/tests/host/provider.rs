@@ -36,6 +36,47 @@ fn sources_on_wire(world: &World) -> Vec<std::net::IpAddr> {
 }
 
 #[test]
+fn a_frame_for_a_deleted_ports_mac_and_address_goes_to_the_port_that_has_that_address() {
+    let (mut world, red, green) = red_and_green();
+    let old = Mac([2, 7, 7, 7, 7, 7]);
+    world.edit(|cloud| cloud.port(green).mac = old);
+    world.edit(|cloud| cloud.delete(green.id));
+    send(&mut world, red, old, "10.0.0.6");
+    assert_eq!(world.wire.len(), 1, "that guest may be on the wire now");
+    let heir = world.vm_of(GREEN, 2, "10.0.0.6");
+    for (mac, is_for_heir) in [(old, true), (MACHINE, false)] {
+        send(&mut world, red, mac, "10.0.0.6");
+        let has_come = world.frames_at(heir).any(|it| it[..6] == world.mac(heir).0);
+        assert_eq!((has_come, world.wire.is_empty()), (is_for_heir, is_for_heir));
+    }
+}
+
+#[test]
+fn the_wire_is_told_of_a_guest_that_stands_in_for_a_virtual_ips_holder() {
+    let mut world = World::with_wire();
+    let guests = [(0, "10.0.0.5"), (1, "10.0.0.6")].map(|it| world.vm_of(RED, it.0, it.1));
+    guests.into_iter().for_each(|it| world.add_pair(it, "10.0.0.100/32", None));
+    let frames = guests.map(|it| services::arp_announcement(ip(VIP), world.mac(it)).to_vec());
+    for (guest, frame) in guests.into_iter().zip(&frames) {
+        world.emit(guest, frame);
+    }
+    // The holder is paused, and then returns.
+    for (awake, holder) in [(&guests[..], None), (&guests[..1], Some(0)), (&guests[..], Some(1))] {
+        world.wire.clear();
+        for _ in 0..60 {
+            world.wait(50);
+            for &guest in awake {
+                let mac = world.mac(guest);
+                answer_arp(&mut world, guest, VIP, mac);
+            }
+            world.arrived.clear();
+        }
+        let told = world.wire.iter().filter_map(|it| frames.iter().position(|own| *own == it.1));
+        assert_eq!(Vec::from_iter(told), Vec::from_iter(holder));
+    }
+}
+
+#[test]
 fn a_secured_port_puts_no_other_address_or_mac_on_the_wire() {
     let (mut world, red, green) = red_and_green();
     let (own, other) = (world.mac(green), world.mac(red));

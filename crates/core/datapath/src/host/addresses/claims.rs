@@ -27,12 +27,14 @@ impl PortState {
         self.candidacies.entry(address).or_insert_with(|| Candidacy::new(mac, now))
     }
 
-    /// Takes the address from its holder, if it has one.
-    fn take_over(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
-        if self.pay_for_news(host) && add_claim(port, statement, host) {
+    /// Takes the address from its holder, if it has one. Returns whether it could.
+    fn take_over(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) -> bool {
+        let is_taken = self.pay_for_news(host) && add_claim(port, statement, host);
+        if is_taken {
             host.output.stats.count(Counter::AddressesClaimed);
             self.candidacy(statement.address, statement.mac, host.now).win(host.now);
         }
+        is_taken
     }
 }
 
@@ -116,7 +118,12 @@ impl Addresses {
             }
         } else if rival.is_some_and(must_yield) || is_claim && candidacy.pay_for_announcement(now) {
             let statement = Statement { mac: candidacy.mac, ..statement };
-            state.take_over(port, statement, host);
+            // Physical machines hear of nothing but announcements.
+            let is_untold =
+                rival.is_some() && !is_announcement && !tables.is_on_machine(network, address);
+            if state.take_over(port, statement, host) && is_untold {
+                host.announce_on_wire(port, address, statement.mac);
+            }
         } else if rival.is_some() || holder.is_none() {
             candidacy.begin_contest(now);
             candidacy.hear_own_guest();

@@ -38,6 +38,14 @@ pub struct Parts<'a> {
     pub now: Time,
 }
 
+fn announcement(address: IpAddr, mac: Mac) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => services::arp_announcement(address, mac).to_vec(),
+        // If the address is a router's, denying that would cost its hearer its routes.
+        IpAddr::V6(address) => ndp::advertisement((mac, address), ndp::ALL_NODES, true),
+    }
+}
+
 impl Parts<'_> {
     pub(super) fn tables(&self, tenant: TenantId) -> Option<&Ports> {
         self.config.tenant(tenant).map(|it| &it.ports)
@@ -61,12 +69,17 @@ impl Parts<'_> {
 
     /// Corrects a guest's cache of neighbours.
     pub(super) fn announce(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
-        let frame = match address {
-            IpAddr::V4(address) => services::arp_announcement(address, mac).to_vec(),
-            // If the address is a router's, denying that would cost the guest its routes.
-            IpAddr::V6(address) => ndp::advertisement((mac, address), ndp::ALL_NODES, true),
-        };
-        self.output.deliver(guest, &frame, self.sink);
+        self.output.deliver(guest, &announcement(address, mac), self.sink);
+    }
+
+    /// The same for the machines on a guest's wire, if it has one.
+    pub(super) fn announce_on_wire(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
+        let place = self.config.tenant(guest.tenant).zip(self.network_of_guest(guest));
+        if let Some(wire) = place.and_then(|(tenant, network)| tenant.wire(network))
+            && let Err(reason) = self.sink.send_to_wire(wire, &announcement(address, mac))
+        {
+            self.output.stats.drops.count(reason);
+        }
     }
 
     /// Whether a port or a network has not just been asked for an address.

@@ -9,6 +9,8 @@ mod members;
 mod proofs;
 mod receiver;
 
+use std::net::IpAddr;
+
 pub use echoes::Echoes;
 pub use members::Members;
 use meshgate_model::{Id, Mac, ObjectRef};
@@ -31,6 +33,14 @@ use crate::{
 pub fn wire_for(view: &View, link: Ethernet) -> Option<Wire> {
     let wire = view.tenant.wire(view.port.network)?;
     (!is_between_ports(view, link)).then_some(wire)
+}
+
+/// Whether a VM's packet has the MAC of a deleted port, whose address another has got. No ARP request of that one's
+/// has corrected the sender, since hosts answer those.
+pub fn is_for_heir(view: &View, link: Ethernet, address: IpAddr) -> bool {
+    let ports = &view.tenant.ports;
+    ports.has_heir(view.port.network, address, link.destination)
+        && ports.has_own_mac(view.id, link.source)
 }
 
 #[inline(never)]

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::Id;
+use meshgate_model::{Id, Mac};
 
 use super::{Ports, neighbours::insert};
 use crate::time::{Millis, Time};
@@ -23,6 +23,8 @@ pub(super) struct Machines {
     routers: BTreeMap<(Id, IpAddr), ()>,
     /// Of each that is still unknown, which gap comes next, and when it is next asked.
     questions: BTreeMap<(Id, IpAddr), (usize, Time)>,
+    /// The addresses and MACs of deleted ports, which guests may have cached.
+    former_ports: BTreeMap<(Id, IpAddr, Mac), ()>,
 }
 
 impl Ports {
@@ -42,6 +44,22 @@ impl Ports {
         if is_on_machine {
             insert(all, (network, address), Cell::new(0));
         }
+    }
+
+    /// Call it before a port on a physical network is deleted.
+    pub fn note_deletion(&mut self, id: Id) {
+        let Some((network, mac)) = self.get(id).map(|it| (it.network(), it.mac())) else { return };
+        for address in Vec::from_iter(self.fixed_ips(id)) {
+            let all = &mut self.neighbours.get_or_insert_default().machines.former_ports;
+            insert(all, (network, address, mac), ());
+        }
+    }
+
+    /// Whether a deleted port had these, and a bound one has the address now.
+    pub fn has_heir(&self, network: Id, address: IpAddr, mac: Mac) -> bool {
+        let all = self.neighbours.as_ref().map(|it| &it.machines.former_ports);
+        all.is_some_and(|it| it.contains_key(&(network, address, mac)))
+            && self.with_address(network, address).is_some()
     }
 
     pub fn is_physical_router(&self, network: Id, address: IpAddr) -> bool {
