@@ -3,12 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::{
-    ledger::Scope,
-    offload::Tail,
-    packet::{ETHERNET_BYTES, Ip},
-    tunnel::End,
-};
+use meshgate_wire::{ledger::Scope, offload::Tail, packet::Ip, tunnel::End};
 
 use super::Executor;
 use crate::{
@@ -79,10 +74,11 @@ impl Executor {
         }
     }
 
-    /// Counts a frame that is copied within its network: once for its sender, and once for each receiver.
-    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, frame: &[u8]) {
-        let Some(index) = self.ports.index_of(port) else { return };
-        let size = (frame.len().saturating_sub(ETHERNET_BYTES), Tail::default());
+    /// Counts an IP packet that is copied within its network: once for its sender, and once for each receiver.
+    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, bytes: &mut [u8]) {
+        let frame = Frame::parse(bytes);
+        let Some((index, packet)) = self.ports.index_of(port).zip(frame.packet()) else { return };
+        let size = (packet.bytes().len(), Tail::default());
         self.count_on_meter((port, index), (Scope::Inside, sender), size);
     }
 

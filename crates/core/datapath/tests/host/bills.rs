@@ -1,0 +1,37 @@
+//! What a port's meters count.
+
+use std::time::Duration;
+
+use meshgate_datapath::services;
+use meshgate_model::Mac;
+
+use crate::world::*;
+
+/// The bytes that the ports of host 0 have sent and received.
+fn counted(world: &World) -> [u64; 2] {
+    let meters = world.hosts[0].host.as_ref().unwrap().meters(None, Duration::ZERO);
+    [0, 2].map(|field| meters.iter().map(|it| it.totals[field]).sum())
+}
+
+#[test]
+fn only_the_ip_bytes_of_a_copied_frame_are_counted() {
+    let mut world = World::with_wire();
+    let vm = world.open_vm_of(RED, 0, "10.0.0.5");
+    let before = counted(&world);
+
+    let mut other = [&Mac::BROADCAST.0[..], &MACHINE.0, &[0x88, 0xb5]].concat();
+    other.resize(60, 0);
+    assert_eq!(world.emit_on_wire(&other), [vm]);
+    world.emit_on_wire(&services::arp_request((MACHINE, ip("10.0.0.77")), ip("10.0.0.5")));
+    world.emit(vm, &services::arp_announcement(ip("10.0.0.5"), world.mac(vm)));
+    assert_eq!(counted(&world), before);
+
+    let padded = |mac, from| {
+        let mut frame = udp_frame((mac, Mac::BROADCAST), from, "10.0.0.255:7", b"x");
+        frame.resize(60, 0);
+        frame
+    };
+    world.emit_on_wire(&padded(MACHINE, "10.0.0.77:7"));
+    world.emit(vm, &padded(world.mac(vm), "10.0.0.5:7"));
+    assert_eq!(counted(&world), before.map(|it| it + 29));
+}
