@@ -189,3 +189,36 @@ fn a_free_address_of_a_routed_prefix_is_nobodys() {
     assert_eq!(ask(&world, vm, "2001:db8::99"), "Nobody");
     assert_eq!(ask(&world, vm, "2001:db8:1::99"), "Outside");
 }
+
+/// A next hop would be a router's, a VM's or nobody's address, and may change while the lease lasts.
+#[test]
+fn a_lease_leads_to_the_hosts_services_by_no_next_hop() {
+    let mut world = World::dual_stack();
+    let vm = world.vm(0, "10.0.0.5");
+    world.hosts[0].has_proxy = true;
+    world.restart(0, Disk::Kept);
+    let mac = world.mac(vm);
+    let discover = Packet::dhcp_discover(mac).bytes();
+    world.emit(
+        vm,
+        &meshgate_testkit::ethernet_frame(mac, meshgate_model::Mac::BROADCAST, &discover),
+    );
+    let offer = world.frames_at(vm).next().unwrap();
+    for last in [253, 254] {
+        assert!(offer.windows(9).any(|it| it == [32, 169, 254, 169, last, 0, 0, 0, 0]), "{last}");
+    }
+    assert!(world.ask(vm, "169.254.169.254").is_some());
+}
+
+#[test]
+fn a_guest_without_dhcp_or_a_router_finds_the_next_hop_of_its_default_route() {
+    let mut world = World::dual_stack();
+    world.remove_interfaces();
+    let vm = world.vm(0, "10.0.0.5");
+    let subnet = world.cloud.read(vm).fixed_ips[0].subnet;
+    world.edit_subnet(subnet, |it| it.dhcp = false);
+    world.hosts[0].has_proxy = true;
+    world.restart(0, Disk::Kept);
+    assert!(world.ask(vm, "10.0.0.1").is_some());
+    assert_eq!(world.ask(vm, "10.0.0.2"), None);
+}

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use meshgate_model::{Mac, ObjectRef, Port};
+use meshgate_model::{Mac, ObjectRef, Port, Subnet};
 use meshgate_wire::packet::{Ip, Ipv4};
 use meshgate_wire::proxy::{RESOLVER, is_service_address};
 
@@ -34,7 +34,7 @@ fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
         && dhcp::Request::parse(&packet).is_none_or(|it| it.client() == port.mac)
 }
 
-/// What ARP says of the server's address, the proxy's, or a former lease's way to that, while no router and no VM has that.
+/// What ARP says of the server's address, the proxy's, or a next hop that leads there, while no router and no VM has that.
 pub fn server_mac(
     request: &Request,
     address: Ipv4Addr,
@@ -45,11 +45,12 @@ pub fn server_mac(
         return Some(spare);
     }
     let mut subnets = port.fixed_ips.iter().filter_map(|ip| tenant.subnet(ip.subnet, port.network));
+    // On a bridged network the gateway's or the server's may be a physical machine's, which answers for itself.
+    let is_tunnelled = tenant.wire(port.network).is_none();
+    let hops = |it: Subnet| [it.metadata_hop, it.gateway.filter(|_| is_tunnelled)];
     let is_hop =
-        request.settings.has_proxy && subnets.any(|it| it.metadata_hop == Some(address.into()));
-    // On a bridged network the server's may be a physical machine's, which answers for itself.
-    let is_server = lease(request).is_some_and(|it| it.server == address)
-        && tenant.wire(port.network).is_none();
+        request.settings.has_proxy && subnets.any(|it| hops(it).contains(&Some(address.into())));
+    let is_server = is_tunnelled && lease(request).is_some_and(|it| it.server == address);
     if !is_hop && !is_server {
         return None;
     }

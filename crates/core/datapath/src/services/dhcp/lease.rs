@@ -169,15 +169,14 @@ impl<'a> Lease<'a> {
         self.defaults.own_domain.or_else(of_cloud).unwrap_or_default()
     }
 
-    /// The subnet's routes, and one to each of the host's services. The host answers ARP for their next hop.
+    /// The subnet's routes, and an on-link one to each of the host's services, so that those depend on no other address.
     fn listed_routes(&self) -> Vec<Route> {
         let has_own_router = self.own(option::ROUTER).is_some();
         let given = self.subnet.host_routes.iter().filter(|it| !(has_own_router && is_default(it)));
-        let nexthop = if self.defaults.is_bridged { Ipv4Addr::UNSPECIFIED } else { self.server };
         let services = [METADATA.0, RESOLVER.0].map(|it| IpNet::from(IpAddr::V4(it))).into_iter();
         let services = services
             .filter(|&it| self.defaults.has_proxy && given.clone().all(|own| own.destination != it))
-            .map(|destination| Route { destination, nexthop: nexthop.into() });
+            .map(|destination| Route { destination, nexthop: Ipv4Addr::UNSPECIFIED.into() });
         given.clone().copied().chain(services).collect()
     }
 
