@@ -9,5 +9,5 @@
 
 Waiting before attaching would delay every later boot and move of an imported guest.
 
-The case E5 later failed on a busy machine, in 3 of 3 runs, through a fault of its own. Its stand-in for the switch took any device named `tap...`, also one that is there only briefly while libvirt starts a guest.
-It then ended with `EINVAL`, and nothing bridged the guest. It now takes only the port's device.
+The case E5 later failed on a busy machine, in 3 of 3 runs, through a fault of its own. While libvirt starts a guest, a first device of that name comes and goes.
+If the stand-in for the switch saw that one, it ended with `EINVAL`, and nothing bridged the guest. It now goes on if the device is gone. A first guess, that this device had another name, was wrong.

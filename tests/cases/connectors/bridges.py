@@ -62,7 +62,12 @@ def switch(device, delay):
             for index in {index for index, name in socket.if_nameindex() if name == device} - known:
                 known.add(index)
                 time.sleep(delay)
-                fcntl.ioctl(control, SIOCBRADDIF, struct.pack("16si20x", b"qbr0", index))
+                try:
+                    fcntl.ioctl(control, SIOCBRADDIF, struct.pack("16si20x", b"qbr0", index))
+                except OSError:
+                    # libvirt first makes a device of that name and deletes it at once.
+                    if (index, device) in socket.if_nameindex():
+                        raise
 
 
 def taken_early():
