@@ -97,15 +97,16 @@ pub fn remove_datagrams(index: PortIndex, cx: &mut Context) {
     cx.invalidate_copies();
 }
 
-/// Takes some flows of the table that the attached one lacks, which goes on lacking it.
-pub fn take_part(
+/// Takes the table that the attached one lacks, out of all the `flows` that its host has for the port. With `None`, that
+/// host no longer has the table. It tells `no_room` of each flow that it has to leave out.
+pub fn take(
     parent: Option<Handover>,
     flows: impl Iterator<Item = Flow> + Clone,
     mut no_room: impl FnMut(Flow),
     cx: &mut Context,
-) -> Refusals {
+) {
     let Some((own, lacked)) = cx.ownership().table.and_then(|it| Some((it, it.past.lacks?))) else {
-        return Refusals::default();
+        return;
     };
     // The others need no proof, but they become the guest's own only with the table of the run that had them.
     let lineage = cx.ownership().lineage();
@@ -113,48 +114,20 @@ pub fn take_part(
         true => Flow { run: RunTag::of(own.run), ..flow },
         false => lineage.foreign(flow),
     };
-    let others =
+    let refused =
         import(flows.clone().filter(|it| !it.belongs_to_run()).map(adopt), &mut no_room, cx);
-    let runs = parent.map_or(Refused::Nothing, |parent| {
-        let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
-        let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
-        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), no_room, cx)
-    });
-    Refusals { others, runs }
-}
-
-/// The worst that has found no room, of the run's own flows and of the others.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Refusals {
-    others: Refused,
-    runs: Refused,
-}
-
-impl Refusals {
-    pub fn max(self, other: Self) -> Self {
-        Self { others: self.others.max(other.others), runs: self.runs.max(other.runs) }
-    }
-}
-
-/// Takes the table that the attached one lacks, out of the rest of the `flows` that its host has for the port. With `None`, that
-/// host no longer has the table. It tells `no_room` of each flow that it has to leave out.
-pub fn take(
-    (parent, earlier): (Option<Handover>, Refusals),
-    flows: impl Iterator<Item = Flow> + Clone,
-    no_room: impl FnMut(Flow),
-    cx: &mut Context,
-) {
-    let Some((own, lacked)) = cx.ownership().table.and_then(|it| Some((it, it.past.lacks?))) else {
-        return;
-    };
-    let Refusals { others: refused, runs } = take_part(parent, flows, no_room, cx).max(earlier);
     // What was copied ahead of its other flows is then all that is left of them.
     if parent.is_none() {
         succeed(lacked.run, cx);
     }
+    let is_taken = |parent: &Handover| {
+        let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
+        let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
+        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), no_room, cx).max(refused)
+            < Refused::Translation
+    };
     // A flow that found no room is later than any of an older table, which must not stand in for it.
-    let parent = parent.filter(|_| runs.max(refused) < Refused::Translation);
-    let (now, uptime) = (cx.host.now, cx.host.uptime);
+    let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
     if parent.is_some_and(|it| it.is_uncounted && it.past.lacks.is_some()) {
         cx.update_ownership(|it| it.is_uncounted = true);
     }
@@ -210,9 +183,8 @@ pub fn forget_earlier_visits(cx: &mut Context) {
 }
 
 /// The worst that has found no room.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Refused {
-    #[default]
     Nothing,
     Flow,
     /// One that a table without it might translate in another way.
