@@ -14,8 +14,16 @@
 
 **Not taken.** A dense bitmap would take 128 KiB for each port with one flow at the table's end.
 
-**Left, and not attempted.** A handover still imports all of one VM's flows in one step, and other tenants' packets wait meanwhile. In a debug build on a busy machine that step took 18 ms for 10,000 flows, 0.2 s for 100,000 and 0.55 s for 260,000.
+**Left.** A handover still imports all of one VM's flows in one step, and other tenants' packets wait meanwhile. In a debug build on a busy machine that step took 18 ms for 10,000 flows, 0.2 s for 100,000 and 0.55 s for 260,000.
 One pull took 14 ms at most. `a_host_takes_in_a_busy_vms_flows_in_parts` is expected to fail.
 
 Parts alone would not do. Between two of them, the guest's answer on a flow that has yet to come would open it as the guest's own, and so outlive the caller's rule. The port would have to hold its packets until the last.
 And the old host's release, a boot and the removal of earlier visits read all of a VM's flows in one step too.
+
+**A failed attempt** is the commit `datapath: take a busy VM's table in parts, while its port waits`. It took 8,192 flows each millisecond, and made the expected failure pass.
+With parts of one flow, the simulator's fixed seeds passed too. But two host tests failed with parts of 8,192:
+
+- `the_private_flows_of_a_blank_table_outlast_the_table_before`: a move from a host of 0.2.0 lost a connection. By reading, looking for the table before the port's flows are merged skips a blank table too soon.
+- `a_prepared_move_of_100_000_connections_sends_little_after_the_freeze`: the move no longer ends with the old host's answer. The guest waits a further millisecond for each part.
+
+It also left the one step for a binding that is activated before the guest speaks, since that port serves already. So it was taken back.
