@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use imbl::ordmap::DiffItem;
 use meshgate_model::{ObjectRef, Transaction};
-use meshgate_neutron::state::Port;
+use meshgate_neutron::state::{Key, Port};
 use meshgate_schema::Schema;
 use uuid::Uuid;
 
@@ -152,8 +152,12 @@ impl Notifier {
 
     /// Takes the HTTP status that Nova gave this event, or `None` if it did not answer.
     pub fn on_answer(&mut self, event: &NovaEvent, status: Option<u16>, now: Duration) -> Delivery {
-        let is_running = event.name == EventName::Plugged
-            || (event.name == EventName::Changed && self.plugs.is_plugged(event.port));
+        let is_running = match event.name {
+            EventName::Plugged => true,
+            EventName::Unplugged => false,
+            EventName::Changed => self.plugs.is_plugged(event.port) || self.has_plugged_port(event),
+            EventName::Deleted => self.has_plugged_port(event),
+        };
         let delivery = match status {
             Some(200..300) => Delivery::Sent,
             // Nova also says 404 of a server that the account may not see.
@@ -173,6 +177,14 @@ impl Notifier {
             }
         }
         delivery
+    }
+
+    /// Whether the event's server has one in that tenant.
+    fn has_plugged_port(&self, event: &NovaEvent) -> bool {
+        self.view.tenant(event.port.tenant).is_some_and(|tenant| {
+            let mut ports = tenant.ids(Key::device(&event.server.to_string()));
+            ports.any(|id| self.plugs.is_plugged(tenant.object_ref(id)))
+        })
     }
 
     /// Deletes the saved events that Nova has answered. Whatever the outcome, just ask again later.

@@ -783,3 +783,32 @@ fn a_late_answer_ends_no_event_that_came_after_its_own() {
     vm.notifier.on_answer(&first, Some(200), vm.rig.now);
     assert_eq!(vm.told(), [Plugged]);
 }
+
+/// Nova says that of every server while the account lacks a role.
+#[test]
+fn a_404_makes_no_deletion_obsolete_while_its_server_runs() {
+    let mut vm = Vm::running();
+    let port =
+        json!({"network_id": vm.network, "device_id": SERVER, "device_owner": "compute:nova"});
+    for (is_stopped, delivery) in [(false, Delivery::Refused), (true, Delivery::Obsolete)] {
+        let second = vm.rig.create("a", "port", port.clone());
+        if is_stopped {
+            vm.report("host-0", None);
+        }
+        vm.rig.now += Duration::from_secs(16);
+        assert_eq!(vm.told().contains(&EventName::Deleted), is_stopped);
+        vm.rig.call("a", "DELETE", &format!("ports/{second}"), Value::Null);
+        assert_eq!(vm.answer(Some(404)), [(EventName::Deleted, delivery)]);
+    }
+}
+
+#[test]
+fn a_404_makes_no_deletion_of_a_running_servers_only_port_obsolete() {
+    let mut vm = Vm::running();
+    vm.rig.call("a", "DELETE", &vm.path, Value::Null);
+    let answered = vm.answer(Some(404));
+    assert!(answered.iter().any(|it| it.0 == EventName::Deleted));
+    meshgate_testkit::expect_failure("an-event-is-lost-while-nova-hides-servers", || {
+        assert!(answered.contains(&(EventName::Deleted, Delivery::Refused)))
+    });
+}
