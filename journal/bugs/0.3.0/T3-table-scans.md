@@ -20,7 +20,7 @@ One pull took 14 ms at most. `a_host_takes_in_a_busy_vms_flows_in_parts` is expe
 Parts alone would not do. Between two of them, the guest's answer on a flow that has yet to come would open it as the guest's own, and so outlive the caller's rule. The port would have to hold its packets until the last.
 And the old host's release, a boot and the removal of earlier visits read all of a VM's flows in one step too.
 
-**A failed attempt** is the commit `datapath: take a busy VM's table in parts, while its port waits`. It took 8,192 flows each millisecond, and made the expected failure pass.
+**A failed attempt** is 55ed8610. It took 8,192 flows each millisecond, and made the expected failure pass.
 With parts of one flow, the simulator's fixed seeds passed too. But two host tests failed with parts of 8,192:
 
 - `the_private_flows_of_a_blank_table_outlast_the_table_before`: a move from a host of 0.2.0 lost a connection. By reading, looking for the table before the port's flows are merged skips a blank table too soon.

@@ -131,17 +131,19 @@ pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<
     if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
 }
 
-/// The segments after `/v2.0`.
 /// Whether a path under `/v2.0` is the Load Balancer service's, however it is spelled.
 pub fn is_octavias_path(path: &str) -> bool {
     decode(path).is_some_and(|all| all.first().is_some_and(|it| it == "lbaas" || it == "octavia"))
 }
 
+/// The segments after `/v2.0`.
 fn decode(path: &str) -> Option<Vec<Cow<'_, str>>> {
     let rest =
         path.strip_prefix("/v2.0").filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
-    // Older clients add a format to any path. A tag may really end that way.
-    let rest = rest.strip_suffix(".json").filter(|_| !rest.contains("/tags/")).unwrap_or(rest);
+    // Older clients add a format to any path. A tag may really end that way, and an access rule takes a
+    // whole segment for an id.
+    let is_format = |before: &&str| !before.ends_with('/') && !before.contains("/tags/");
+    let rest = rest.strip_suffix(".json").filter(is_format).unwrap_or(rest);
     (rest.split('/').filter(|segment| !segment.is_empty()))
         .map(|segment| percent_decode_str(segment).decode_utf8().ok())
         .collect()

@@ -67,3 +67,12 @@ fn a_quota_stops_only_what_adds_to_it() {
     api.sign_in("admin").delete("quotas/alice");
     api.sign_in("alice").create("network", json!({}));
 }
+
+/// An access rule for `networks/*` would allow that path.
+#[test]
+fn a_format_in_place_of_an_id_lists_nothing() {
+    let mut api = Api::new();
+    api.create("network", json!({}));
+    assert_eq!(api.get("networks.json"), api.get("networks"));
+    api.refused("GET networks/.json", json!(null), 404, "NetworkNotFound");
+}
