@@ -164,9 +164,17 @@ impl Claim {
         known.is_out.extend(evidence.are_out.iter().copied());
     }
 
-    pub fn hear_rival(&mut self, (member, has_it): (Id, bool), evidence: &Evidence, now: Time) {
+    /// It was sought by config of that `version`.
+    pub fn hear_rival(
+        &mut self,
+        (member, has_it): (Id, bool),
+        evidence: &Evidence,
+        version: Version,
+        now: Time,
+    ) {
         self.newest = self.newest.max(evidence.edited);
         self.hear_notes(&evidence.notes, now);
+        let has_claimed_since = |it: &(Time, Version)| it.1 > version.max(evidence.version);
         let answer = match evidence.held {
             Some(held) => Answer::Holds(held),
             // Release 0.3.0 gives no flow up, and cannot date one.
@@ -175,6 +183,8 @@ impl Claim {
                 Answer::Unsure
             }
             None if has_it => Answer::Insists,
+            // It may have moved, and neither host has heard of that.
+            None if self.named.get(&member).is_some_and(has_claimed_since) => Answer::None,
             None if evidence.is_whole => {
                 self.rivals.remove(&member);
                 self.formers.remove(&member);
@@ -259,7 +269,7 @@ impl Claim {
                 continue;
             }
             left += 1;
-            steps.wanted = steps.wanted.max(newer.filter(|_| member.is_none()));
+            steps.wanted = steps.wanted.max(newer);
             let may_have_it = match rival.answer {
                 Answer::None => false,
                 Answer::Unsure => note.is_some(),

@@ -219,6 +219,9 @@ pub struct Evidence {
     /// From a witness: it knows of no earlier claim to the flow.
     #[schema(8)]
     pub is_first: bool,
+    /// From a member: that of its host's config.
+    #[schema(9)]
+    pub version: Version,
 }
 
 impl Evidence {
@@ -285,6 +288,7 @@ mod tests {
             gateways: u64::MAX,
             held: Some(Held { stamp: u32::MAX, age }),
             is_first: true,
+            version: Version(u64::MAX),
         }));
         let connection = Connection { protocol: 255, client: end, service: end };
         let answer = Message::Sought { member, connection, is_here: true, evidence };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId};
+use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
 
 use super::{Event, returns::Returns};
@@ -243,6 +243,7 @@ impl Executor {
         let is_gateway = gateways.contains_key(&from);
         said.is_whole &= !is_gateway || said.gateways == digest_of(gateways.keys());
         self.claims.silent.remove(&from);
+        let version = self.config.tenant(tenant).map_or(Version::ZERO, |it| it.version);
         let mut heard = Vec::new();
         let all =
             self.claims.attempts.range_mut((tenant, tuple, Id(0))..=(tenant, tuple, Id(u64::MAX)));
@@ -250,7 +251,7 @@ impl Executor {
             match (key.2 == member, it.client == End::OUTSIDE.port, is_gateway) {
                 (true, true, true) => it.claim.hear_witness(from, &said, now),
                 (true, false, false) => it.claim.hear_witness(CLIENTS_HOST, &said, now),
-                (false, _, false) => it.claim.hear_rival((member, has_it), &said, now),
+                (false, _, false) => it.claim.hear_rival((member, has_it), &said, version, now),
                 _ => continue,
             }
             // Only now: a member that said no before any witness had noted this claim could forget it, and claim unseen.

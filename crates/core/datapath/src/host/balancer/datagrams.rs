@@ -249,7 +249,8 @@ impl Executor {
         let key = (port.tenant, tuple, seek.member);
         let is_whole =
             !host.active(port)?.may_lack_balanced(self.now, host.config.freshness.current_at());
-        let mut evidence = Evidence { is_whole, ..Evidence::default() };
+        let version = host.config.tenant(port.tenant)?.version;
+        let mut evidence = Evidence { is_whole, version, ..Evidence::default() };
         let is_running =
             |it: &Attempt| it.client == client && !matches!(it.outcome, Some(Outcome::LostTo(_)));
         match (host.held_flow(port, key, client), &seek.claim) {

@@ -535,3 +535,29 @@ fn a_datagram_that_outlasts_its_clients_life_reaches_no_second_member() {
     site.wait(1_000);
     assert_eq!(receivers(&mut site), [1], "only the answer to its DHCP request");
 }
+
+/// Seed 7000021002640.
+#[test]
+fn a_host_that_has_missed_a_members_move_takes_no_flow_of_that_for_another() {
+    let mut site = Site::new(true, 2);
+    site.world.move_to(site.members[1].1, 0);
+    site.edit_member(0, |it| it.weight = 0);
+    site.wait(1_000);
+    site.world.cut(0, true);
+    site.world.gateways[0].is_cut = true;
+    site.world.network = Box::new(|it| (usize::from(![0, HOSTS].contains(&it.to)), false));
+    site.world.move_to(site.members[0].1, 2);
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.wait(5_000);
+    site.world.network = Box::new(|it| (usize::from((it.from, it.to) != (2, 0)), false));
+    let datagram = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+    site.world.arrived.clear();
+    send_by(&mut site, 1, &datagram);
+    site.wait(300);
+    assert_eq!(receivers(&mut site), [0]);
+    for _ in 0..3 {
+        send_by(&mut site, 0, &datagram);
+        site.wait(500);
+    }
+    assert!(!receivers(&mut site).contains(&1));
+}
