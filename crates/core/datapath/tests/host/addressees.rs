@@ -1,6 +1,6 @@
 //! A port with port security gets unicast only for its own addresses and pairs.
 
-use meshgate_model::{AddressPair, DhcpOption, FixedIp, Mac};
+use meshgate_model::{AddressPair, DhcpOption, FixedIp, Id, Mac, Object};
 use meshgate_testkit::ethernet_frame;
 
 use crate::world::*;
@@ -67,4 +67,27 @@ fn a_guest_is_told_of_the_new_mac_of_a_next_hop_that_its_ports_options_name() {
         let is_told = |it: &(Party, Vec<u8>)| it.0 == client.into() && it.1[22..32] == claim;
         assert!(world.diverted.iter().any(is_told), "option {code}");
     }
+}
+
+#[test]
+fn a_guest_on_two_subnets_is_told_of_the_next_hop_of_its_lease() {
+    let mut world = World::new();
+    world.diverts = is_arp;
+    let (client, hop) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.9"));
+    let first = world.cloud.read(client).fixed_ips[0];
+    world.edit_subnet(first.subnet, |it| it.gateway = Some(ip("10.0.0.9").into()));
+    world.edit(|cloud| {
+        let objects = cloud.objects(client.tenant);
+        let Object::Subnet(mut second) = objects[&first.subnet].clone() else { panic!() };
+        (second.cidr, second.gateway) = (net("10.7.0.0/24"), Some(ip("10.7.0.1").into()));
+        objects.insert(Id(7_777), Object::Subnet(second));
+        let address = ip("10.7.0.5").into();
+        cloud.port(client).fixed_ips.push(FixedIp { address, subnet: Id(7_777) });
+    });
+    let packet = world.packet(client, "10.9.0.1:7", Kind::Udp).bytes();
+    let (own, gone) = (world.cloud.read(client).mac, Mac([2, 0, 0, 0, 0, 9]));
+    world.send_frame(0, client, ethernet_frame(own, gone, &packet));
+    assert_eq!(world.arrival(), None);
+    let claim = [&world.cloud.read(hop).mac.0[..], &[10, 0, 0, 9]].concat();
+    assert!(world.diverted.iter().any(|it| it.0 == client.into() && it.1[22..32] == claim));
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshgate_datapath::services;
 use meshgate_model::Mac;
+use meshgate_wire::packet::vlan;
 
 use crate::world::*;
 
@@ -34,4 +35,15 @@ fn only_the_ip_bytes_of_a_copied_frame_are_counted() {
     world.emit_on_wire(&padded(MACHINE, "10.0.0.77:7"));
     world.emit(vm, &padded(world.mac(vm), "10.0.0.5:7"));
     assert_eq!(counted(&world), before.map(|it| it + 29));
+}
+
+#[test]
+fn an_ip_packet_in_a_guests_own_vlan_is_counted() {
+    let mut world = World::dual_stack();
+    let [from, to] = ["10.0.0.5", "10.0.0.6"].map(|it| world.open_vm_of(RED, 0, it));
+    let plain = udp_frame((world.mac(from), world.mac(to)), "10.9.0.5:7", "10.9.0.6:7", &[0; 72]);
+    let mut tagged = Vec::new();
+    vlan::push(&plain, vlan::tag(7), &mut tagged);
+    assert_eq!(world.emit(from, &tagged), [to]);
+    assert_eq!(counted(&world), [100; 2]);
 }

@@ -3,7 +3,12 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::{ledger::Scope, offload::Tail, packet::Ip, tunnel::End};
+use meshgate_wire::{
+    ledger::Scope,
+    offload::Tail,
+    packet::{Ip, vlan},
+    tunnel::End,
+};
 
 use super::Executor;
 use crate::{
@@ -74,10 +79,11 @@ impl Executor {
         }
     }
 
-    /// Counts an IP packet that is copied within its network: once for its sender, and once for each receiver.
-    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, bytes: &mut [u8]) {
-        let frame = Frame::parse(bytes);
-        let Some((index, packet)) = self.ports.index_of(port).zip(frame.packet()) else { return };
+    /// Counts an IP packet that is copied within its network, also in a guest's own VLAN: once for its sender, and once for each receiver.
+    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, bytes: &[u8]) {
+        let Some(index) = self.ports.index_of(port) else { return };
+        let Some((ether_type, start)) = vlan::payload(bytes) else { return };
+        let Ok(packet) = Ip::parse(ether_type, &bytes[start..]) else { return };
         let size = (packet.bytes().len(), Tail::default());
         self.count_on_meter((port, index), (Scope::Inside, sender), size);
     }

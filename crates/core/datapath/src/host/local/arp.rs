@@ -52,18 +52,15 @@ pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<IpAddr> {
     if has_link_scope(destination) {
         return Some(destination);
     }
-    let (port, mut routes) = (view.port, Vec::new());
-    for ip in &port.fixed_ips {
-        let Some(subnet) = view.tenant.subnet(ip.subnet, port.network) else { continue };
-        match Lease::new(port, (ip.address, subnet.clone()), 0, Defaults::default()) {
-            Some(lease) => routes.extend(lease.routes()),
-            None => {
-                let default =
-                    |nexthop| Route { destination: IpNet::new_assert(nexthop, 0), nexthop };
-                routes.extend(subnet.gateway.map(default));
-                // Only DHCPv4 carries routes.
-                routes.extend(subnet.host_routes.iter().filter(|it| it.nexthop.is_ipv4()));
-            }
+    let lease = dhcp::first_lease(view, 0, Defaults::default()).filter(|_| destination.is_ipv4());
+    let mut routes = lease.as_ref().map(Lease::routes).unwrap_or_default();
+    let subnets = view.port.fixed_ips.iter();
+    for subnet in subnets.filter_map(|ip| view.tenant.subnet(ip.subnet, view.port.network)) {
+        if lease.is_none() {
+            let default = |nexthop| Route { destination: IpNet::new_assert(nexthop, 0), nexthop };
+            routes.extend(subnet.gateway.map(default));
+            // Only DHCPv4 carries routes.
+            routes.extend(subnet.host_routes.iter().filter(|it| it.nexthop.is_ipv4()));
         }
         routes.push(Route { destination: subnet.cidr, nexthop: destination });
     }

@@ -78,7 +78,6 @@ pub fn own_domain<'a>(tenant: &'a Tenant, port: &'a Port) -> Option<&'a str> {
     of_port.or_else(|| tenant.names.as_ref()?.domain_of(port.network))
 }
 
-/// That of the port's first address with DHCP on.
 fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> {
     let (port, mtu) = (view.port, view.tenant.mtu(view.port.network)?);
     let defaults = Defaults {
@@ -91,6 +90,12 @@ fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> 
         has_proxy: settings.has_proxy,
         is_bridged: view.tenant.wire(port.network).is_some(),
     };
+    first_lease(view, mtu, defaults)
+}
+
+/// That of the port's first address with DHCP on.
+pub fn first_lease<'a>(view: &View<'a>, mtu: u16, defaults: Defaults<'a>) -> Option<Lease<'a>> {
+    let port = view.port;
     port.fixed_ips.iter().find_map(|ip| {
         Lease::new(port, (ip.address, view.tenant.subnet(ip.subnet, port.network)?), mtu, defaults)
     })
