@@ -52,6 +52,30 @@ fn a_frame_for_a_deleted_ports_mac_and_address_goes_to_the_port_that_has_that_ad
 }
 
 #[test]
+fn a_guest_is_told_of_the_port_that_has_got_the_address_of_its_next_hop_or_of_an_unbound_port() {
+    for (is_deleted, to, address) in
+        [(true, "203.0.113.9", "10.0.0.1"), (false, "10.0.0.6", "10.0.0.6")]
+    {
+        let mut world = World::with_wire();
+        let (guest, first) = (world.vm_of(RED, 0, "10.0.0.5"), world.vm_of(RED, 1, address));
+        let old = Mac([2, 7, 7, 7, 7, 7]);
+        world.edit(|cloud| cloud.port(first).mac = old);
+        world.edit(|cloud| match is_deleted {
+            true => cloud.delete(first.id),
+            false => {
+                cloud.port(first).binding = None;
+                cloud.port(first).fixed_ips[0].address = ip("10.0.0.51").into();
+            }
+        });
+        let heir = world.vm_of(RED, 2, address);
+        for (mac, told) in [(old, Some(world.mac(heir))), (MACHINE, None)] {
+            send(&mut world, guest, mac, to);
+            assert_eq!(world.told_mac(guest, address), told, "{to}");
+        }
+    }
+}
+
+#[test]
 fn the_wire_is_told_of_a_guest_that_stands_in_for_a_virtual_ips_holder() {
     let mut world = World::with_wire();
     let guests = [(0, "10.0.0.5"), (1, "10.0.0.6")].map(|it| world.vm_of(RED, it.0, it.1));

@@ -35,7 +35,7 @@ pub fn wire_for(view: &View, link: Ethernet) -> Option<Wire> {
     (!is_between_ports(view, link)).then_some(wire)
 }
 
-/// Whether a VM's packet has the MAC of a deleted port, whose address another has got. No ARP request of that one's
+/// Whether a VM's packet has the MAC of a port that has lost its destination to another. No ARP request of that one's
 /// has corrected the sender, since hosts answer those.
 pub fn is_for_heir(view: &View, link: Ethernet, address: IpAddr) -> bool {
     let ports = &view.tenant.ports;

@@ -1,8 +1,12 @@
 //! What a host has overheard of the machines on a physical network.
 
-use std::{cell::Cell, collections::BTreeMap, net::IpAddr};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
-use meshgate_model::{Id, Mac};
+use meshgate_model::{Id, Mac, Port};
 
 use super::{Ports, neighbours::insert};
 use crate::time::{Millis, Time};
@@ -14,6 +18,9 @@ const ROUTER_QUESTION_GAPS: [Millis; 4] =
 /// A machine that leaves so many questions unanswered no longer has the address.
 const MAX_UNANSWERED: u8 = 2;
 
+/// So many of one MAC's are looked at for a packet.
+const MAX_LOST_ADDRESSES: usize = 8;
+
 /// Each is by network first.
 #[derive(Debug, Default)]
 pub(super) struct Machines {
@@ -23,8 +30,8 @@ pub(super) struct Machines {
     routers: BTreeMap<(Id, IpAddr), ()>,
     /// Of each that is still unknown, which gap comes next, and when it is next asked.
     questions: BTreeMap<(Id, IpAddr), (usize, Time)>,
-    /// The addresses and MACs of deleted ports, which guests may have cached.
-    former_ports: BTreeMap<(Id, IpAddr, Mac), ()>,
+    /// Those that ports have lost, with their MACs, since guests may have cached them.
+    lost_addresses: BTreeMap<(Id, Mac, IpAddr), ()>,
 }
 
 impl Ports {
@@ -46,20 +53,31 @@ impl Ports {
         }
     }
 
-    /// Call it before a port on a physical network is deleted.
-    pub fn note_deletion(&mut self, id: Id) {
+    /// Call it before a port on a physical network is replaced by `new`, or deleted.
+    pub fn note_lost_addresses(&mut self, id: Id, new: Option<&Port>) {
         let Some((network, mac)) = self.get(id).map(|it| (it.network(), it.mac())) else { return };
-        for address in Vec::from_iter(self.fixed_ips(id)) {
-            let all = &mut self.neighbours.get_or_insert_default().machines.former_ports;
-            insert(all, (network, address, mac), ());
+        let kept =
+            BTreeSet::from_iter(new.iter().flat_map(|it| &it.fixed_ips).map(|it| it.address));
+        for address in Vec::from_iter(self.fixed_ips(id).filter(|it| !kept.contains(it))) {
+            let all = &mut self.neighbours.get_or_insert_default().machines.lost_addresses;
+            insert(all, (network, mac, address), ());
         }
     }
 
-    /// Whether a deleted port had these, and a bound one has the address now.
+    /// Whether a port with this MAC has lost that address, and a bound one has it now.
     pub fn has_heir(&self, network: Id, address: IpAddr, mac: Mac) -> bool {
-        let all = self.neighbours.as_ref().map(|it| &it.machines.former_ports);
-        all.is_some_and(|it| it.contains_key(&(network, address, mac)))
+        let all = self.neighbours.as_ref().map(|it| &it.machines.lost_addresses);
+        all.is_some_and(|it| it.contains_key(&(network, mac, address)))
             && self.with_address(network, address).is_some()
+    }
+
+    /// The same for any address.
+    pub fn has_any_heir(&self, network: Id, mac: Mac) -> bool {
+        let all = self.neighbours.iter().map(|it| &it.machines.lost_addresses);
+        let lost =
+            all.flat_map(|it| it.range((network, mac, IpAddr::from([0; 4]))..)).map(|it| *it.0);
+        let lost = lost.take_while(|it| (it.0, it.1) == (network, mac));
+        lost.take(MAX_LOST_ADDRESSES).any(|it| self.with_address(network, it.2).is_some())
     }
 
     pub fn is_physical_router(&self, network: Id, address: IpAddr) -> bool {
