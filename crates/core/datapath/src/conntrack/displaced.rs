@@ -74,16 +74,6 @@ impl Flow {
         self
     }
 
-    /// What holds the tuple of a socket that may have lost its translation, for as long as that sends.
-    #[must_use]
-    pub fn shut_out(self) -> Self {
-        let proto = Self::resumed_proto(match self.is_short_service() {
-            true => crate::timeouts::UDP_SHORT,
-            false => crate::timeouts::UDP_STREAM,
-        });
-        Self { proto, ..self }.reservation(Side::Vm, NatKind::Floating).doubted()
-    }
-
     /// Whether it only stands in for `other`, which an earlier table or a later report has brought.
     pub(super) fn yields_to(&self, other: &Self) -> bool {
         let holds_its_port = self.is_reservation()

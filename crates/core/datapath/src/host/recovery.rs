@@ -137,25 +137,7 @@ pub fn after(
             {
                 effects.extend(stream_of_last_life(host, local, packet));
             }
-            if matches!((reason, source), (DropReason::Unconfirmed, Source::Guest(_)))
-                && matches!(packet.transport(), Transport::Udp)
-                && local.config.iter().flat_map(|it| &it.detail).all(|it| it.floating.is_empty())
-                && local.may_have_lost_for_good(host.now)
-            {
-                let flow = Flow::new(local.index(), Side::Vm, packet.key(), host.now);
-                let flow = Flow { peer: End::OUTSIDE.port, ..flow }.shut_out();
-                effects.push(SideEffect::ShutOut(flow.into()));
-            }
             return hold(host, local, source, *reason, effects);
-        }
-        Err(Rejection { reason, follow_up: FollowUp::Cut(slot) })
-            if matches!(source, Source::Guest(_))
-                && speaks_for_table(local, source)
-                && host.flows.at(*slot).flow.is_reservation()
-                && host.flows.at(*slot).flow.is_doubted() =>
-        {
-            effects.push(SideEffect::RenewFlow(*slot));
-            return Some((*reason).into());
         }
         Err(Rejection { reason, follow_up: FollowUp::Grow(_) })
             if !local.snat_pool().knows_connections =>

@@ -66,12 +66,6 @@ impl LocalPort {
         }
     }
 
-    /// Whether an unknown datagram may be of a stream that no node will ever give back.
-    pub fn may_have_lost_for_good(&self, now: Time) -> bool {
-        self.serving().is_some_and(|it| now >= it.term_since + Millis(5_000))
-            && self.machine.recovery.may_lack_both_copies()
-    }
-
     /// Whether flows may be about to come from an earlier host.
     pub fn expects_flows(&self, now: Time) -> bool {
         self.machine.import.expects_parent(now)

@@ -48,7 +48,6 @@ pub struct Queries {
 struct Gateway {
     after: Option<TranslationKey>,
     is_done: bool,
-    has_gap: bool,
     query_at: Time,
     retry: Millis,
 }
@@ -118,7 +117,6 @@ impl Queries {
         *gateway = Gateway {
             after: report.translations.last().map(|last| last.key).or(gateway.after),
             is_done: report.is_last,
-            has_gap: report.incomplete_for > Millis::ZERO,
             query_at: if report.pause { now } else { now + FIRST_RETRY },
             retry: Millis::ZERO,
         };
@@ -190,12 +188,6 @@ impl Queries {
     /// A reported flow found no room in the table.
     pub fn give_up(&mut self, flow: &Flow) {
         self.incomplete_until = self.incomplete_until.max(flow.expiry() + Millis(1));
-    }
-
-    /// Whether both copies of a stream may be missing from the reports.
-    pub fn may_lack_both_copies(&self) -> bool {
-        let lacking = self.gateways.values().filter(|it| !it.is_done || it.has_gap);
-        lacking.count() >= self.gateways.len().clamp(1, 2)
     }
 
     pub fn is_answered(&self) -> bool {

@@ -79,7 +79,6 @@ impl Executor {
             SideEffect::Crowded(tenant) => self.renewals.note_crowded(tenant),
             SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
             SideEffect::RenewFlow(slot) => renew_flow(&mut self.flows, slot, *now),
-            SideEffect::ShutOut(flow) => _ = self.flows.open_flow(&flow, *now),
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
             SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
             SideEffect::ToProxy(Reply { port, frame }) => {
