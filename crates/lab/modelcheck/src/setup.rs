@@ -22,13 +22,13 @@ pub const SMALL: [Setup; 7] = [
 pub const LARGE: [Setup; 10] = [
     tcp(2, [3, 2, 2, 0, 0]),
     tcp(1, [4, 2, 3, 0, 0]),
-    udp(1, [2, 2, 3, 2, 1]),
-    udp(2, [2, 1, 2, 1, 0]),
-    Setup { remembers: true, ..udp(1, [3, 1, 2, 1, 1]) },
-    udp(1, [4, 0, 2, 1, 0]),
-    udp(1, [3, 2, 2, 1, 1]),
+    prompt(udp(1, [2, 2, 3, 2, 1])),
+    prompt(udp(2, [2, 1, 2, 1, 0])),
+    prompt(Setup { remembers: true, ..udp(1, [3, 1, 2, 1, 1]) }),
+    prompt(udp(1, [4, 0, 2, 1, 0])),
+    prompt(udp(1, [3, 2, 2, 1, 1])),
     bare(tcp(1, [4, 1, 2, 0, 0])),
-    bare(udp(1, [3, 1, 2, 1, 0])),
+    prompt(bare(udp(1, [3, 1, 2, 1, 0]))),
     bare(udp(2, [2, 1, 1, 1, 0])),
 ];
 
@@ -143,6 +143,9 @@ pub struct Setup {
     /// The outside may call the first socket, by a forwarded port. Only for UDP
     #[arg(long)]
     pub called: bool,
+    /// In a life in which one report resumes a flow, gateways have each term at once. Only for UDP
+    #[arg(long)]
+    pub prompt: bool,
     /// Take this clause away
     #[arg(long)]
     pub without: Option<Clause>,
@@ -179,6 +182,7 @@ const fn udp(sockets: u8, [moves, faults, grants, waits, lates]: [u8; 5]) -> Set
         remembers: false,
         bare: false,
         called: false,
+        prompt: false,
         without: None,
         budget,
     }
@@ -186,6 +190,10 @@ const fn udp(sockets: u8, [moves, faults, grants, waits, lates]: [u8; 5]) -> Set
 
 const fn tcp(sockets: u8, budget: [u8; 5]) -> Setup {
     Setup { protocol: Protocol::Tcp, ..udp(sockets, budget) }
+}
+
+const fn prompt(setup: Setup) -> Setup {
+    Setup { prompt: true, ..setup }
 }
 
 const fn bare(setup: Setup) -> Setup {
@@ -219,6 +227,9 @@ impl fmt::Display for Setup {
         }
         if self.called {
             write!(f, " --called")?;
+        }
+        if self.prompt {
+            write!(f, " --prompt")?;
         }
         let without = self.without.and_then(|it| it.to_possible_value());
         without.map_or(Ok(()), |it| write!(f, " --without {}", it.get_name()))

@@ -26,3 +26,11 @@ fn the_gateways_record_is_not_needed_for_a_right_answer() {
         assert_safe(Setup { without: Some(clause), ..SMALL[0] });
     }
 }
+
+#[test]
+fn one_report_is_wrong_under_two_terms_unless_gateways_are_prompt() {
+    let mut setup = SMALL[0];
+    (setup.budget.faults, setup.budget.grants, setup.budget.lates) = (0, 2, 0);
+    assert!(search(&setup).failure.is_some());
+    assert_safe(Setup { prompt: true, ..setup });
+}

@@ -84,6 +84,61 @@ fn a_stream_that_every_node_has_lost_gets_no_second_translation() {
     });
 }
 
+/// Row 78. To every node this is the history above, so no fix for that may fail here.
+#[test]
+fn a_socket_that_opens_while_its_table_waits_is_served_after_the_wait() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    world.restart(0, Disk::Blank);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    for _ in 0..LONGEST_WAIT / 1_000 + 5 {
+        world.send(vm, &request);
+        world.wait(1_000);
+    }
+    assert!(world.send(vm, &request).is_some());
+}
+
+/// The first gateway has the other copy's flow, and the second, which has heard of no term, the later one.
+#[test]
+fn one_report_resumes_no_flow_whose_successor_a_lagging_gateway_has_carried() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    world.migrate(vm, 0);
+    world.send_rarp(vm);
+    let is_on_island = |node: usize| [0, HOSTS + 1].contains(&node);
+    world.network =
+        Box::new(move |it| (usize::from(is_on_island(it.from) == is_on_island(it.to)), false));
+    world.cut(0, true);
+    (world.gateways[1].is_cut, world.keeps_sources) = (true, true);
+    world.move_to(vm, 1);
+    keep_sending(&mut world, vm);
+    world.wait(LONGEST_WAIT);
+    keep_sending(&mut world, vm);
+    let abandoned = world.send(vm, &request).unwrap().1.from;
+
+    world.fall_back(vm);
+    world.cloud.runs_on.insert(vm, 0);
+    keep_sending(&mut world, vm);
+    let live = world.send(vm, &request).unwrap().1.from;
+    assert_ne!(live, abandoned);
+    world.gateways[1].is_dead = true;
+    world.network = Box::new(|_| (1, false));
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.cut(0, false);
+    keep_sending(&mut world, vm);
+    let mut seen = None;
+    for _ in 0..LONGEST_WAIT / 1_000 + 5 {
+        seen = seen.or(world.send(vm, &request).map(|it| it.1.from));
+        world.wait(1_000);
+    }
+    assert!(seen.is_none_or(|it| [live, abandoned].contains(&it)));
+    meshgate_testkit::expect_failure("a-second-port-beside-a-lagging-gateway", || {
+        assert!(seen.is_none_or(|it| it == live))
+    });
+}
+
 /// Whether a SYN that is repeated at once after `lose`, and again later, leaves only by its first public port.
 fn syn_keeps_its_port(lose: impl FnOnce(&mut World, ObjectRef)) -> bool {
     let mut world = World::new();

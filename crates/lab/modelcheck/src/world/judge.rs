@@ -1,6 +1,6 @@
 //! What the outside sees, and what counts as wrong.
 
-use super::{BARRED, NONE, RUNS, Table, World};
+use super::{BARRED, Lag, NONE, RUNS, Table, World};
 use crate::setup::Setup;
 
 impl World {
@@ -29,6 +29,9 @@ impl World {
         if term >= self.fence {
             self.record[socket as usize] |= 1 << port;
             self.young[socket as usize] |= 1 << port;
+            if self.lag == Lag::Possible && term < self.store_term {
+                self.lag = Lag::Seen;
+            }
             if run != NONE {
                 self.leave_by(socket, port);
             }

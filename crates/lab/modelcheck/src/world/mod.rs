@@ -36,6 +36,18 @@ enum Start {
     Unnamed,
 }
 
+/// Whether a gateway passes a lower term than the store's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lag {
+    /// It may at any time. The others are for [`Setup::prompt`].
+    Free,
+    Possible,
+    /// One has, so no flow is resumed by one report.
+    Seen,
+    /// A flow has been so resumed, and none does.
+    Excluded,
+}
+
 /// One hypervisor process.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Run {
@@ -92,6 +104,7 @@ pub struct World {
     gap: bool,
     /// The gateways refuse lower terms.
     fence: u8,
+    lag: Lag,
     /// Its run and socket.
     late_frame: Option<(u8, u8)>,
     /// Its run, socket, port and term.
@@ -119,6 +132,7 @@ impl World {
             young: [0; 2],
             gap: false,
             fence: 0,
+            lag: if setup.prompt { Lag::Possible } else { Lag::Free },
             late_frame: None,
             late_packet: None,
             home: Home::default(),

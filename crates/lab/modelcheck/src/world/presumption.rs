@@ -53,11 +53,6 @@ impl World {
         {
             step(Step::GatewaysAnswer, &|w| {
                 w.at(run).presumed = None;
-                // A reported flow replaces one that has its port.
-                let reported = w.record[0] | w.record[1];
-                let rivals =
-                    w.at(run).flows.iter_mut().filter(|it| **it < 2 && reported >> **it & 1 == 1);
-                rivals.for_each(|it| *it = NONE);
                 w.query(run, term, setup);
             });
         }

@@ -1,6 +1,6 @@
 //! What agents, the store and the gateways do. The numbers are those of the rules in the README.
 
-use super::{BARRED, FORWARDED, NONE, Start, Table, World};
+use super::{BARRED, FORWARDED, Lag, NONE, Start, Table, World};
 use crate::setup::{Clause::*, Setup};
 
 impl World {
@@ -90,6 +90,9 @@ impl World {
     pub(super) fn grant(&mut self, id: u8, setup: &Setup) {
         let follows = self.store_term;
         self.store_term += setup.has(Grant) as u8;
+        if self.lag == Lag::Excluded {
+            self.fence = self.store_term;
+        }
         let (term, table) = (self.store_term, self.at(id));
         if table.term == Some(follows) {
             // Its parent's table came while it asked, and no term lies between.
@@ -111,6 +114,10 @@ impl World {
             return;
         }
         let (record, table) = (self.record, self.at(id));
+        // A reported flow replaces one that has its port.
+        let reported = record[0] | record[1];
+        let rivals = table.flows.iter_mut().filter(|it| **it < 2 && reported >> **it & 1 == 1);
+        rivals.for_each(|it| *it = NONE);
         for socket in (0..2).filter(|&it| record[it] != 0) {
             let is_agreed = record[socket].count_ones() == 1 && record[0] & record[1] == 0;
             if is_agreed || !setup.has(Disputes) {

@@ -1,6 +1,6 @@
 //! Everything that can happen next.
 
-use super::{BARRED, FORWARDED, NONE, Start, Table, World};
+use super::{BARRED, FORWARDED, Lag, NONE, Start, Table, World};
 use crate::setup::{Clause::*, Setup};
 
 /// One event. Those named `Taken` or `Guessed` happen only without some clause.
@@ -148,6 +148,10 @@ impl World {
             moved(Step::BootWithoutHook { name }, &|w| {
                 let run = w.add_run(Start::Unnamed);
                 boot(w, run);
+                // A namespace has no saved XML. With both, a life has two tables of term 0, which no fence parts.
+                if setup.bare && w.lag == Lag::Possible {
+                    w.lag = Lag::Seen;
+                }
             });
             if !setup.has(RunEnds) {
                 moved(Step::BootTakenForSameRun { name }, &|w| boot(w, w.running));
@@ -228,10 +232,14 @@ impl World {
             let may_query = !table.whole && !setup.is_tcp() && setup.has(Record);
             if let Some(term) = table.term.filter(|&it| it >= self.fence && may_query) {
                 step(Step::Query { run: id }, &|w| w.query(id, term, setup));
-                for socket in (0..setup.sockets).filter(|_| table.presumed.is_none()) {
+                let may_resume = table.presumed.is_none() && self.lag != Lag::Seen;
+                for socket in (0..setup.sockets).filter(|_| may_resume) {
                     for port in self.vouched_ports(&table, socket, setup) {
                         step(Step::Resume { run: id, socket, port }, &|w| {
                             w.at(id).flows[socket as usize] = port;
+                            if w.lag == Lag::Possible {
+                                (w.lag, w.fence) = (Lag::Excluded, w.store_term);
+                            }
                         });
                     }
                 }

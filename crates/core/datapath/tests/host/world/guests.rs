@@ -259,7 +259,8 @@ impl World {
             } else if place.host != host {
                 self.migrate(vm, host);
             } else if place.is_activated && has_spoken && self.now >= place.since + SOURCE_LINGERS {
-                place.source.take().into_iter().for_each(|it| self.hosts[it].hypervisor.end(vm));
+                let ended = place.source.take_if(|_| !self.keeps_sources);
+                ended.into_iter().for_each(|it| self.hosts[it].hypervisor.end(vm));
             }
         }
         self.cloud.rebound.clear();
