@@ -273,7 +273,12 @@ impl World {
                     )?;
                 }
                 let run = (&self.history, &self.scenario, now);
-                checks.choices.arrived(&choice, run, &self.guests, &mut self.coverage)?;
+                checks.choices.arrived(
+                    &choice,
+                    run,
+                    (&self.guests, is_unread),
+                    &mut self.coverage,
+                )?;
             }
             balancers::judge(&arrival, all, &mut self.coverage)?
         } else {

@@ -66,6 +66,8 @@ struct Holder {
     /// What its host held at the first of them.
     since: Version,
     last_at: Now,
+    /// When its guest last got one. A stale host may write to the device of a life that has ended.
+    read_at: Now,
     /// When the client of the latest had booted.
     booted_at: Now,
 }
@@ -260,7 +262,7 @@ impl Choices {
         &mut self,
         choice @ &Choice { member, version, sent, connection, .. }: &Choice,
         (history, scenario, now): (&History, &Scenario, Now),
-        guests: &Guests,
+        (guests, is_unread): (&Guests, bool),
         coverage: &mut Coverage,
     ) -> Verdict {
         let (socket, tenant, booted_at) =
@@ -277,7 +279,8 @@ impl Choices {
                         .is_some_and(|vm| has_one_table(vm, socket.since, choice, history))
         };
         let was_holder = socket.holders.contains(&member);
-        let mut next = Holder { member, since: version, last_at: now, booted_at };
+        let read_at = if is_unread { Now::ZERO } else { now };
+        let mut next = Holder { member, since: version, last_at: now, read_at, booted_at };
         if let Some(holder) = socket.holder.filter(|it| !has_ended(it)) {
             let states = history.since(tenant, holder.since);
             let serving = |state| config::serving(state, holder.member, connection);
@@ -285,7 +288,7 @@ impl Choices {
             let has_stayed = first.is_some_and(|(state, first)| {
                 let vm = ObjectRef { tenant, id: first.port.unwrap_or_default() };
                 states.iter().all(|it| serving(it).is_some_and(|it| it.port == first.port))
-                    && (guests.stopped_at(vm) < holder.last_at
+                    && (guests.stopped_at(vm) < holder.read_at
                         || has_one_table(vm, holder.since, choice, history))
                     && !(config::is_monitored(state, first)
                         && self.may_have_been_out(vm, scenario, holder.last_at..now))
@@ -310,7 +313,7 @@ impl Choices {
                 });
             }
             if member == holder.member {
-                next.since = holder.since;
+                (next.since, next.read_at) = (holder.since, holder.read_at.max(read_at));
             }
         }
         let socket = self.socket(choice);
