@@ -79,7 +79,6 @@ impl UplinkCheck {
             way_in: WayIn::default(),
             own_addresses: Vec::new(),
             next_hop: NextHop::default(),
-            outflow: Outflow::default(),
             ipv6_next_hop: NextHop::default(),
         };
         let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
@@ -121,7 +120,6 @@ struct Checker {
     way_in: WayIn,
     own_addresses: Vec<IpAddr>,
     next_hop: NextHop,
-    outflow: Outflow,
     ipv6_next_hop: NextHop,
 }
 
@@ -175,7 +173,6 @@ impl Checker {
         coverage: &Coverage,
         latest: Option<Ipv4Addr>,
     ) -> Verdict {
-        let written = tun.as_ref().map_or(0, |it| it.bytes[1]);
         match self.find_way_out(tun, coverage, latest) {
             Err(verdict) => {
                 // A link that has just come back may carry nothing yet, so wait for an answer.
@@ -185,12 +182,6 @@ impl Checker {
             Ok(Some(hop)) if !self.next_hop.answers(&self.kernel, hop) => {
                 let why = format!("its next hop {} does not answer ARP", hop.address);
                 (UplinkState::NextHopSilent, why)
-            }
-            Ok(Some(hop))
-                if let Some(link) = self.kernel.link(hop.link)
-                    && self.outflow.is_lossy([written, link.bytes[0]]) =>
-            {
-                (UplinkState::NextHopSilent, format!("its packets do not leave by {}", link.name))
             }
             Ok(_) if self.must_reach_targets => (UplinkState::Up, String::new()),
             Ok(_) => {
@@ -262,29 +253,6 @@ fn way_to(
 fn first_ok<T, E>(mut results: impl Iterator<Item = Result<T, E>>) -> Option<Result<T, E>> {
     let first = results.next()?;
     Some(first.or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error))))
-}
-
-/// Compares the bytes that the agent has given the kernel with those that have left by the uplink.
-#[derive(Default)]
-struct Outflow {
-    round: u32,
-    last: [u64; 2],
-    /// A gateway that has withdrawn gets no traffic to judge by, so it tries again after these rounds.
-    lossy_for: u32,
-}
-
-impl Outflow {
-    fn is_lossy(&mut self, now: [u64; 2]) -> bool {
-        (self.round, self.lossy_for) = (self.round + 1, self.lossy_for.saturating_sub(1));
-        if self.round.is_multiple_of(16) {
-            let last = std::mem::replace(&mut self.last, now);
-            let [written, sent] = [0, 1].map(|it| now[it].saturating_sub(last[it]));
-            if written > 20_000 && sent < written / 2 {
-                self.lossy_for = 240;
-            }
-        }
-        self.lossy_for > 0
-    }
 }
 
 /// Left alone, the kernel takes up to a minute to notice that a neighbour is gone.
