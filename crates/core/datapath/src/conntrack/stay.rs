@@ -108,20 +108,6 @@ impl Stay {
         }
     }
 
-    /// A record's table, as that release would have kept it.
-    pub fn of(record: &super::Ownership, table: NatTable) -> Self {
-        let next = Generation(record.holds.0.saturating_add(1));
-        Self {
-            number: 1,
-            device: table.device,
-            guest: if table.has_met_guest { Guest::Seen } else { Guest::Awaited },
-            has_served: record.has_served,
-            is_complete: record.is_imported,
-            has_opened: true,
-            ..Self::for_successor(next, record.known_at.epoch(), table.past)
-        }
-    }
-
     /// As the table of a run that has yet to be named.
     pub fn table(self) -> NatTable {
         let is_whole = self.knowledge.datagrams != Datagrams::Unknown;
