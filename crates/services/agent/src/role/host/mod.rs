@@ -392,7 +392,7 @@ impl Inspect for HostShell {
         );
         counters.gauge(
             "physical_devices_missing",
-            "Devices of --physical-network that are down or do not exist",
+            "Devices of --physical-network that are down, have no carrier or do not exist",
             self.vms.physical.missing() as u64,
         );
         counters.gauge(

@@ -11,6 +11,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
+use crate::net::routes::Kernel;
 use crate::net::{Device, DeviceFile, Outbound, Source, physical_filter::PhysicalFilter};
 
 /// Their numbers as a [`Source::Device`] begin here, far above any TAP's.
@@ -27,6 +28,8 @@ pub struct PhysicalDevices {
     filters: BTreeMap<usize, PhysicalFilter>,
     /// The first worker's, if there is anything for it to read.
     registry: Option<Registry>,
+    /// If there is any device to ask about.
+    kernel: Option<Kernel>,
     pub retry_at: Option<Duration>,
 }
 
@@ -42,6 +45,7 @@ impl PhysicalDevices {
             devices: names.iter().map(|it| (PhysicalNetwork::named(&it.0), None)).collect(),
             registry: (!names.is_empty()).then(|| registry.try_clone()).transpose()?,
             filters: BTreeMap::new(),
+            kernel: (!names.is_empty()).then(Kernel::open).transpose()?,
             retry_at: None,
         };
         all.attach(Duration::ZERO)
@@ -73,13 +77,16 @@ impl PhysicalDevices {
                 tracing::info!(network, device = name, "attached a physical network");
             }
         }
-        self.retry_at = self.retry_at.filter(|_| self.missing() > 0);
+        self.retry_at = self.retry_at.filter(|_| self.devices.iter().any(|it| it.1.is_none()));
         Ok(())
     }
 
-    /// How many devices are down or gone.
+    /// How many devices are down, gone or without a carrier.
     pub fn missing(&self) -> usize {
-        self.devices.iter().filter(|it| it.1.is_none()).count()
+        let link = |name| self.kernel.as_ref()?.link_named(name);
+        let all = self.names.iter().zip(&self.devices);
+        all.filter(|(name, it)| it.1.is_none() || link(&name.1).is_some_and(|it| !it.has_carrier))
+            .count()
     }
 
     pub fn on_timer(&mut self, now: Duration) {

@@ -308,8 +308,8 @@ fn warnings(status: &Status, view: &View, blame: &Blame) -> impl Iterator<Item =
         ),
         name(
             hosts.iter().filter(|it| it.warnings.physical_device_missing),
-            "a device of --physical-network is down or gone, so VMs reach no physical machine \
-             there; the agent's log names it",
+            "a device of --physical-network is down, unplugged or gone, so VMs reach no physical \
+             machine there",
         ),
         name(
             hosts.iter().filter(|it| it.warnings.proxy.is_down),
