@@ -171,10 +171,12 @@ impl Router {
         Some(status.clone())
     }
 
-    /// The quota of each member, if it answers.
+    /// The quota of each member, if it answers and has a leader.
     pub fn quotas(&self) -> Vec<Option<u64>> {
-        let quota =
-            |it: &Probe| if let Probe::Up(_, it) = it { Some(it.quota_bytes) } else { None };
+        let quota = |probe: &Probe| match probe {
+            Probe::Up(_, status) if status.is_serving() => Some(status.quota_bytes),
+            _ => None,
+        };
         self.probes.borrow().iter().map(quota).collect()
     }
 
