@@ -18,7 +18,7 @@
 
 The case K8 reboots both gateways, and 70 of 200 new sockets got the old stream. That was first given up, on the argument that no node knows the old ports. But the server does, and each of its datagrams names one.
 
-**Fix.** For 192 s after such a boot, the host notes each server and public port of a UDP datagram that finds no flow. A new socket takes such a port only if no other is free.
+**Fix.** For 192 s after such a boot, the host notes each server and public port of a UDP datagram that finds no flow. A new socket takes such a port only if no other is free. One that has its port already [keeps it](DE3-hole-punching-after-a-boot.md).
 A reservation in the flow table would have outlasted a restart, but forged datagrams could then bar every port, or fill the table. DNS and NTP are left out, so that nobody can steer a resolver's port.
 
 **Tests.** `an_evacuated_guest_gets_no_forgotten_port_to_which_a_server_has_sent_since_its_boot`, `datagrams_to_all_of_a_booted_guests_ports_stop_none_of_its_sockets`, and the case K8.

@@ -11,7 +11,7 @@ With a pause of 200 s after the second round, it gives two second translations t
 
 ## A failed attempt
 
-The commit "attempt: shut out a socket that may have lost its translation for good" did so for each unknown UDP socket that sent during the wait, if two gateways were silent or had a gap. It stayed shut out until it paused for its idle time.
+103877f8 shut out each unknown UDP socket that sent during the wait, if two gateways were silent or had a gap. It stayed shut out until it paused for its idle time.
 
 The episode then passed with that seed, and so did `a_stream_that_every_node_has_lost_gets_no_second_translation`. But `with_a_gap_in_the_record_a_running_guest_waits_one_idle_time_however_often_it_tries` failed,
 and so did the new `a_socket_that_opens_while_its_table_waits_is_served_after_the_wait`. A VPN or a log shipper on a fixed port would never have worked again, even one that began after the loss.

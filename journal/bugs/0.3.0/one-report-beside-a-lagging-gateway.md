@@ -7,7 +7,7 @@ Neither has heard of the term. When the old host gets the next term, the first g
 
 **Cause.** A young flow has no successor only if no gateway passes a lower term meanwhile. Each history takes two terms, and a return to an older table: a fall back after a term, or a boot without the hook.
 
-**A failed attempt,** "attempt: resume no flow by one gateway's report", failed seven tests, since every stream then waits 193 s beside a dead gateway. The socket still got a second port after that wait, because only the dead gateway knew its own.
+**A failed attempt,** 500b7c77, resumed no flow by one report. It failed seven tests, since every stream then waits 193 s beside a dead gateway. The socket still got a second port after that wait, because only the dead gateway knew its own.
 No living node can know that port, so this ends like [a stream that every node has lost](new-port-in-the-gateways-storm.md).
 
 **Test.** `one_report_resumes_no_flow_whose_successor_a_lagging_gateway_has_carried` is expected to fail. `one_report_is_wrong_under_two_terms_unless_gateways_are_prompt` has the model's history.

@@ -394,6 +394,20 @@ fn datagrams_to_all_of_a_booted_guests_ports_stop_none_of_its_sockets() {
     assert!((0..200).all(|_| world.connect(vm, SERVER, UDP).is_some()));
 }
 
+#[test]
+fn a_booted_guests_socket_keeps_its_port_towards_a_peer_that_has_punched_first() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    let Connection { mut request, response: mut punch, .. } =
+        world.connect(vm, SERVER, UDP).unwrap();
+    request.to.set_port(7000);
+    punch.from = request.to;
+    assert_eq!(world.send(Party::Outside, &punch), None);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(punch.to));
+}
+
 /// Its server is silent from the boot until the new socket has opened.
 #[test]
 fn an_evacuated_guest_gets_no_public_port_that_every_gateway_has_forgotten() {
