@@ -5,12 +5,11 @@
 use meshgate_model::{Id, TenantId};
 use serde_json::json;
 
-pub use crate::resources::ports::automatic::may_take_steps;
 use crate::{
     Caller, Edit, Resource, Role, Tenant,
     http::{Field, Result},
     ranges,
-    resources::{lbaas, ports::automatic, rbac, routers::gateway},
+    resources::{lbaas, rbac, routers::gateway},
     sharing,
     state::{
         Access, Key, Log, Network, Policy, Port, Router, Subnet,
@@ -33,11 +32,6 @@ pub fn waiting_routers<'a>(
         })
     };
     tenant.find(Key::Unaddressed).filter(has_subnet).map(|it| it.0).collect()
-}
-
-/// A subnet whose creation or deletion takes further changes.
-pub fn unfinished_subnet(tenant: &Tenant) -> Option<Id> {
-    tenant.find::<Subnet>(Key::Unaddressed).map(|it| it.0).next()
 }
 
 /// The records that earlier releases have left wrong. No write of this release does.
@@ -78,7 +72,7 @@ fn names_by_inner_id(tenant: &Tenant, port: &Port, balancer: Id) -> bool {
         && named.and_then(crate::directory::decode) == Some(tenant.object_ref(balancer))
 }
 
-/// Mends one of the [`waiting_routers`] or the [`leftovers`], or takes a step with an [`unfinished_subnet`].
+/// Mends one of the [`waiting_routers`] or the [`leftovers`].
 pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     match edit.resource(id).cloned() {
         Some(Resource::Router(router)) if has_former_address(&router) => {
@@ -95,8 +89,6 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             )?;
             ranges::match_count(edit, id)?;
         }
-        Some(Resource::Subnet(subnet)) if subnet.is_leaving() => automatic::leave(edit, id)?,
-        Some(Resource::Subnet(_)) => automatic::join(edit, id)?,
         Some(Resource::Log(_)) => edit.remove(id),
         Some(Resource::Network(_)) => {
             rbac::store_policies(edit, id)?;

@@ -13,7 +13,7 @@ use meshgate_model::Id;
 use crate::{
     Edit, Error, Resource,
     http::Result,
-    resources::{COLLECTIONS, lbaas, ports::automatic},
+    resources::{COLLECTIONS, lbaas},
     sharing,
     state::{Key, Kind},
 };
@@ -28,7 +28,6 @@ impl Edit<'_> {
             lbaas::ports::follow(self, id, old)?;
             former_subnets::follow(self, id, old);
         }
-        automatic::settle(self)?;
         sharing::settle(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;
         revisions::raise(self);

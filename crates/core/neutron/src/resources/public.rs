@@ -157,8 +157,7 @@ impl External {
     ) -> Result<Option<ObjectRef>> {
         let named = named.map(|it| directory::locate_in(&self.owner, it.value.as_str()?));
         let fits = |&(id, subnet): &(Id, &Subnet)| {
-            !subnet.is_leaving()
-                && named.is_none_or(|it| it == Some(id))
+            named.is_none_or(|it| it == Some(id))
                 && address.is_none_or(|it| may_choose(caller, subnet, it))
         };
         match (self.owner.subnets_of(self.network, 6).find(fits), address) {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{
     Call, Collection, View,
     networks::{self, NETWORKS},
-    ports::automatic,
+    ports::addresses,
     public, rbac,
     routers::routes,
     subnet_pools, uplink,
@@ -144,7 +144,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     check_pools(&subnet)?;
     save(edit, id, subnet);
-    automatic::join(edit, id)
+    addresses::join_automatic(edit, id)
 }
 
 fn read_mode(field: Field<'_>) -> Result<Ipv6Mode> {
@@ -337,7 +337,8 @@ pub fn is_claimed_except(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> b
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     let network = edit.copy::<Subnet>(id)?.object.network;
     super::ports::dismiss_servers(edit, network, Some(id), caller)?;
-    if edit.ports_on(id).any(|it| !automatic::may_leave(edit, it, id)) || is_claimed(edit, id) {
+    addresses::leave_automatic(edit, id)?;
+    if edit.ports_on(id).next().is_some() || is_claimed(edit, id) {
         let message = format!(
             "Unable to complete operation on subnet {}: One or more ports have an IP allocation \
              from this subnet.",
@@ -345,7 +346,8 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
         );
         return Err(Error::conflict("SubnetInUse", message));
     }
-    automatic::leave(edit, id)
+    remove(edit, id);
+    Ok(())
 }
 
 /// Deletes an unused subnet, and gives its range back to its pool.

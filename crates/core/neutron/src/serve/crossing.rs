@@ -156,15 +156,6 @@ impl Request {
             && matches!(self.route, Route::Collection(of, _) if of.kind == Kind::Subnet)
     }
 
-    /// Whether it may leave a subnet [unfinished](crate::mending::unfinished_subnet).
-    pub fn adds_or_deletes_subnets(&self) -> bool {
-        match &self.route {
-            Route::Collection(of, _) => of.kind == Kind::Subnet,
-            Route::Item(it, _) => it.collection.kind == Kind::Subnet && self.is_delete(),
-            _ => false,
-        }
-    }
-
     /// Each resource that the body creates or edits.
     pub(super) fn resources(&self) -> Vec<Fields<'_>> {
         match (&self.route, self.method) {

@@ -277,7 +277,7 @@ impl Request {
 
     /// The resource as it now is, if it still exists.
     fn reply(&self, edit: &Edit<'_>, of: &Collection, id: Id) -> Response {
-        match of.render(View::of(edit, &self.caller), id).filter(|_| !self.is_delete()) {
+        match of.render(View::of(edit, &self.caller), id) {
             Some(shown) => Response::wrapping(200, of.singular, self.query.select(shown)),
             None => Response::empty(204),
         }

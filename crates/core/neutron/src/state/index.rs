@@ -59,7 +59,7 @@ pub enum Key {
     /// The subnets of this shared pool, the pools of this address scope, the routers without an address on this
     /// external network, or the remote floating IPs of this port. That may be another tenant's.
     PartOf(model::ObjectRef),
-    /// The routers that have a gateway, and no address there. Also the subnets that are in transition.
+    /// The routers that have a gateway, and no address there.
     Unaddressed,
     /// The default security group.
     DefaultGroup,
@@ -151,7 +151,6 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
             keys.extend((!subnet.service_types.is_empty()).then_some(Key::Reserved(network)));
-            keys.extend(subnet.transition.map(|_| Key::Unaddressed));
             keys.extend(subnet.shared_origin.map(Key::PartOf));
             for parent in std::iter::once(network).chain(subnet.origin) {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);

@@ -130,32 +130,12 @@ pub struct Subnet {
     /// Unless they name it, only ports with one of these as `device_owner` get its addresses. Empty for all.
     #[schema(1071, must_understand)]
     pub service_types: Vec<String>,
-    /// What it has yet to do for some ports, because they were too much for one change.
-    #[schema(1072, must_understand)]
-    pub transition: Option<Transition>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
 }
 
-/// The unfinished creation or deletion of an automatic subnet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(closed)]
-pub enum Transition {
-    /// Ports are to get their addresses.
-    #[default]
-    #[schema(1)]
-    Joining,
-    /// They are to lose them, and the subnet is then deleted.
-    #[schema(2)]
-    Leaving,
-}
-
 impl Subnet {
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.transition == Some(Transition::Leaving)
-    }
-
     /// For a port that names no subnet, lower is better. `None` if it is for other device owners.
     pub(crate) fn rank_for(&self, owner: &str) -> Option<u8> {
         let is_named = self.service_types.iter().any(|it| it == owner);

@@ -38,13 +38,6 @@ impl Mends {
 }
 
 impl View {
-    /// The tenants that have an [unfinished subnet](mending::unfinished_subnet).
-    pub fn with_unfinished_subnets(&self) -> impl Iterator<Item = TenantId> {
-        let has_any =
-            |&id: &TenantId| self.tenant(id).and_then(mending::unfinished_subnet).is_some();
-        self.unaddressed.iter().copied().filter(has_any)
-    }
-
     /// The tenants that have [routers](mending::waiting_routers) which can have their first address now.
     pub fn with_waiting_routers(&self) -> impl Iterator<Item = TenantId> {
         let has_any = |it: &&Tenant| !mending::waiting_routers(it, |id| self.tenant(id)).is_empty();

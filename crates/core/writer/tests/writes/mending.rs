@@ -3,7 +3,7 @@
 use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction};
 use meshgate_neutron::{
     Resource, Tenant,
-    state::{Key, Kind, Network, Port, lbaas::Member},
+    state::{Key, Kind, Network, lbaas::Member},
 };
 use serde_json::{Value, json};
 
@@ -105,62 +105,4 @@ fn a_router_forgets_the_address_that_an_older_release_has_taken_from_it() {
     damage(&mut rig, "a", vec![(id, Some(stale.into()))]);
     mend(&mut rig);
     assert_eq!(tenant(&mut rig, "a").get(id), Some(sound));
-}
-
-/// A guest has so many bytes of ports on blue's network that no change can hold them all.
-fn crowded_network() -> (Rig, String) {
-    let mut rig = Rig::new("198.18.0.0/24");
-    rig.confirm(&GATEWAYS);
-    let network = json!({"project_id": "blue", "shared": true, "pvlan": true});
-    let network = rig.create("admin", "network", network);
-    let tags = Vec::from_iter((0..50).map(|it| format!("{it:€>255}")));
-    let port =
-        json!({"project_id": "red", "network_id": network, "tags": tags, "pvlan_type": "isolated"});
-    for _ in 0..3 {
-        let bulk = write("admin", "POST", "ports", json!({"ports": vec![&port; 150]}), None);
-        let bulk = rig.prepare(0, bulk);
-        assert_eq!(rig.run(0, bulk).response.status, 201);
-    }
-    (rig, network)
-}
-
-/// The server dies after each request, and another goes on.
-#[test]
-fn no_guests_tags_keep_the_owner_from_adding_or_deleting_an_automatic_subnet() {
-    let (mut rig, network) = crowded_network();
-    let finish = |rig: &mut Rig| {
-        rig.servers[0] = rig.boot(0);
-        rig.pass(50);
-        rig.confirm(&GATEWAYS);
-        (0..5).for_each(|_| rig.keep_up());
-        assert!(rig.servers[0].cache.reclaims().is_empty());
-        let blue = tenant(rig, "blue");
-        (blue.count(Kind::Subnet), blue.all::<Port>().map(|it| it.1.object.fixed_ips.len()).sum())
-    };
-    let slaac = json!({"network_id": network, "ip_version": 6, "cidr": "fd00:1::/64", "ipv6_address_mode": "slaac"});
-    let subnet = rig.create("blue", "subnet", slaac);
-    assert_eq!(finish(&mut rig), (1, 450_usize));
-
-    let router = rig.create("blue", "router", json!({}));
-    let mut ask = |method, path: String, body| {
-        rig.run(0, write("admin", method, &path, body, None)).response.status
-    };
-    let plug =
-        |it| (format!("routers/{router}/{it}_router_interface"), json!({"subnet_id": subnet}));
-    for (action, statuses) in [("add", [200, 409]), ("remove", [200, 204]), ("add", [409, 204])] {
-        let (path, body) = plug(action);
-        let deletion = format!("subnets/{subnet}");
-        assert_eq!([ask("PUT", path, body), ask("DELETE", deletion, Value::Null)], statuses);
-    }
-    assert_eq!(finish(&mut rig), (0, 0));
-}
-
-#[test]
-fn no_guests_tags_keep_the_owner_from_ending_a_private_vlan() {
-    let (mut rig, network) = crowded_network();
-    let (path, body) = (format!("networks/{network}"), json!({"network": {"pvlan": false}}));
-    let status = rig.run(0, write("blue", "PUT", &path, body, None)).response.status;
-    meshgate_testkit::expect_failure("a-guests-tags-pin-a-private-vlan", || {
-        assert_eq!(status, 200)
-    });
 }

@@ -17,11 +17,7 @@ impl Store {
     pub const MAX_RECORDS: usize = 1000;
 
     pub fn commit(&mut self, transaction: &Transaction) -> Outcome {
-        let records = transaction.changes.iter().flat_map(|it| &it.records).flat_map(|it| &it.1);
-        if transaction.changes.iter().any(|change| change.records.len() > Self::MAX_RECORDS)
-            || records.map(|it| meshgate_model::encode_stored(it).len()).sum::<usize>()
-                > meshgate_model::MAX_TRANSACTION_BYTES
-        {
+        if transaction.changes.iter().any(|change| change.records.len() > Self::MAX_RECORDS) {
             return Outcome::Refused(Refusal::TooLarge);
         }
         let version = |id| self.tenants.get(id).map_or(Version::ZERO, |(head, _)| head.version);

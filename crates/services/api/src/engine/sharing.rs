@@ -1,19 +1,13 @@
-//! The steps before and after a write that involves several tenants, or takes several changes. docs/internals/sharing.md has the reasons.
+//! The steps before and after a write that involves several tenants. docs/internals/sharing.md has the reasons.
 
 use std::{sync::Arc, time::Duration};
 
 use meshgate_model::{Revision, TenantId};
-use meshgate_neutron::{Error, mending::may_take_steps};
-use meshgate_writer::{ANSWER_TIME, Answer, Position, View, Work, Write};
-use tokio::{
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use meshgate_neutron::Error;
+use meshgate_writer::{ANSWER_TIME, Answer, Position, Work, Write};
+use tokio::{task::JoinSet, time::timeout};
 
 use super::{Effort, Engine, with_effort};
-
-/// After a step that was refused, as by a project's rate.
-const STEP_PAUSE: Duration = Duration::from_millis(100);
 
 impl Engine {
     /// Calls `on_busy` at once if the tenant has many writes waiting.
@@ -30,20 +24,7 @@ impl Engine {
                 let lender = (!recalls).then(|| write.work.tenant());
                 let adds_subnets =
                     matches!(&write.work, Work::Request(it) if it.may_add_public_subnets());
-                let is_large =
-                    |it: &View| it.tenant(write.work.tenant()).is_some_and(may_take_steps);
-                let takes_steps = matches!(&write.work, Work::Request(it) if it.adds_or_deletes_subnets())
-                    && self.latest().is_some_and(|it| is_large(&it));
-                let limited = write.limited;
-                let mut answer = self.submit(write, effort, came, on_busy).await;
-                if takes_steps && let Some(at) = answer.position {
-                    let left = (came + ANSWER_TIME).saturating_sub(self.now());
-                    let done = timeout(left, self.finish_subnets(at, limited)).await;
-                    answer = done.map_or_else(
-                        |_| Answer::unknown(),
-                        |at| Answer { position: Some(at), ..answer },
-                    );
-                }
+                let answer = self.submit(write, effort, came, on_busy).await;
                 if adds_subnets && let Some(at) = answer.position {
                     tokio::spawn(self.clone().address_waiting_routers(at.revision));
                 }
@@ -107,25 +88,6 @@ impl Engine {
             }
         }
         Ok(())
-    }
-
-    /// Returns a position at which every port has followed the subnets that were made or deleted by `at`.
-    async fn finish_subnets(self: &Arc<Self>, mut at: Position, limited: bool) -> Position {
-        loop {
-            let view = self.view_when(|view| view.revision() >= at.revision).await;
-            if view.with_unfinished_subnets().all(|it| it != at.tenant) {
-                return Position {
-                    version: view.version(at.tenant),
-                    revision: view.revision(),
-                    ..at
-                };
-            }
-            let step = Write { work: Work::Mend(at.tenant), key: None, limited };
-            match self.submit(step, Effort::Heavy, self.now(), || ()).await.position {
-                Some(saved) => at = saved,
-                None => sleep(STEP_PAUSE).await,
-            }
-        }
     }
 
     /// This only saves them the second until the next round of upkeep.

@@ -60,7 +60,7 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_
     follow_mac(edit, id, port)
 }
 
-pub(super) fn is_automatic(tenant: &Tenant, subnet: Id) -> bool {
+fn is_automatic(tenant: &Tenant, subnet: Id) -> bool {
     tenant.get(subnet).is_some_and(|it: &Subnet| it.object.is_automatic())
 }
 
@@ -84,7 +84,7 @@ fn check_wish(tenant: &Tenant, port: &Port, wish: &mut Wish) -> Result<()> {
 }
 
 /// Brings a port's automatic addresses in line with its MAC.
-pub(super) fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()> {
+fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()> {
     let ips = &port.object.fixed_ips;
     let automatic =
         ips.iter().filter(|it| it.address.is_ipv6() && is_automatic(tenant, it.subnet)).count();
@@ -100,6 +100,34 @@ pub(super) fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()>
         {
             ip.address = address;
             require_free(tenant, id, *ip)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each VM's port on a network its address on a new automatic subnet.
+pub fn join_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
+    let new @ Subnet { object, .. } = &edit.copy(subnet)?;
+    let ports = edit.naming::<Port>(object.network).take_while(|_| object.is_automatic());
+    let ports = ports
+        .filter(|(_, it)| it.object.router.is_none() && new.rank_for(&it.device_owner).is_some());
+    for id in Vec::from_iter(ports.map(|it| it.0)) {
+        let mut port: Port = edit.copy(id)?;
+        port.object.fixed_ips.push(FixedIp { subnet, address: object.cidr.network() });
+        follow_mac(edit, id, &mut port)?;
+        edit.put(id, port);
+    }
+    Ok(())
+}
+
+/// Takes those addresses away again, before that subnet is deleted.
+pub fn leave_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
+    let is_automatic = is_automatic(edit, subnet);
+    for id in Vec::from_iter(edit.ports_on(subnet).take_while(|_| is_automatic)) {
+        let mut port: Port = edit.copy(id)?;
+        if port.object.router.is_none() {
+            port.object.fixed_ips.retain(|ip| ip.subnet != subnet);
+            edit.put(id, port);
         }
     }
     Ok(())

@@ -1,7 +1,6 @@
 //! Ports.
 
 pub mod addresses;
-pub mod automatic;
 pub mod bindings;
 mod dhcp;
 mod external;
