@@ -589,7 +589,8 @@ fn a_wiped_store_gives_no_router_an_address_until_every_host_has_caught_up() {
 
 #[test]
 fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project() {
-    for (is_store_lost, is_forwarded) in [(false, false), (false, true), (true, false)] {
+    let ways = ["associated", "forwarded", "moved", "bound"];
+    for (is_store_lost, way) in ways.into_iter().flat_map(|it| [(false, it), (true, it)]) {
         let rig = &mut start();
         let (public, network) = (rig.public.clone(), rig.create("blue", "network", json!({})));
         let subnet = json!({"network_id": network, "cidr": "10.0.0.0/24", "ip_version": 4});
@@ -600,6 +601,13 @@ fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project
         let heir = rig.create("blue", "port", json!({"network_id": network}));
         let (_, spare) =
             run(rig, post("blue", "floatingip", json!({"floating_network_id": public})));
+        let unbound = json!({"id": rig.create("blue", "port", json!({"network_id": network}))});
+        if matches!(way, "moved" | "bound") {
+            assert_eq!(
+                run(rig, put("floatingip", &spare, json!({"port_id": unbound["id"]}))).0,
+                200
+            );
+        }
         let backup = rig.store.clone();
         delete(rig, "floatingip", &spare);
         (0..10).for_each(|_| hear(rig, &BOTH));
@@ -613,11 +621,12 @@ fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project
         let path = format!("floatingips/{}/port_forwardings", spare["id"].as_str().unwrap());
         let forwarding = json!({"port_forwarding":
             {"internal_port_id": heir, "internal_port": 80, "external_port": 80}});
-        let request = || match is_forwarded {
-            true => write("blue", "POST", &path, forwarding.clone(), None),
-            false => put("floatingip", &spare, json!({"port_id": heir})),
+        let request = || match way {
+            "bound" => put("port", &unbound, json!({"binding:host_id": "host-1"})),
+            "forwarded" => write("blue", "POST", &path, forwarding.clone(), None),
+            _ => put("floatingip", &spare, json!({"port_id": heir})),
         };
-        assert_eq!(run_beside_absent_host(rig, request()).0, 409);
+        assert_eq!(run_beside_absent_host(rig, request()).0, 409, "{way}");
         hear(rig, &BOTH);
         assert!(run(rig, request()).0 < 300);
     }

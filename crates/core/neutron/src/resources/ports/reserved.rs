@@ -5,10 +5,10 @@ use std::net::IpAddr;
 use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 
 use crate::{
-    Caller, Edit, Error, Reusable, Withheld,
+    Caller, Edit, Error, Guard, Reusable, Tenant, Withheld,
     http::Result,
-    resources::public,
-    state::{FloatingIp, Key, Network, Port, PortForwarding, Subnet},
+    resources::{floating_ips, public},
+    state::{FloatingIp, Key, Network, Port, PortForwarding, Subnet, lbaas::Balancer},
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
@@ -108,11 +108,17 @@ fn delivered(edit: &Edit<'_>, what: Reusable<'_>, project: TenantId) -> Option<W
     edit.claims.withheld(what, project).filter(|it| matches!(it, Withheld::ByHost(_)))
 }
 
-/// A restore can bring back an unused floating IP that another project's port has had since. It gets no VM meanwhile.
+/// A restore can bring back a floating IP without a VM, which another project's port has had since. It gets none meanwhile.
 pub fn check_first_use(edit: &Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     let floating: FloatingIp = edit.copy(id)?;
-    let is_forwarded = edit.naming::<PortForwarding>(id).next().is_some();
-    if floating.association.is_some() || floating.remote.is_some() || is_forwarded {
+    let is_served = |tenant: &Tenant, port: Id| {
+        tenant.get(port).is_some_and(|it: &Port| it.object.binding.is_some())
+            || tenant.naming::<Balancer>(port).next().is_some()
+    };
+    let target = floating_ips::leads_to(edit.others(Guard::Refresh), edit, id);
+    if target.is_some_and(|(holder, to)| is_served(&holder, to.port))
+        || edit.naming::<PortForwarding>(id).any(|it| is_served(edit, it.1.port))
+    {
         return Ok(());
     }
     let address = floating.public.address.into();
@@ -125,7 +131,13 @@ pub fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
     let meshgate_model::Port { network, mac, fixed_ips, binding, .. } = &port.object;
     let project = port.object.project().guest().unwrap_or(edit.id());
     let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
-    let mut held = addresses.chain([Reusable::Mac(*network, *mac)]);
+    let vias = port
+        .object
+        .detail
+        .iter()
+        .flat_map(|it| it.floating.iter().chain(it.forwards.iter().map(|it| &it.via)));
+    let public = vias.map(|it| Reusable::Public(it.public));
+    let mut held = addresses.chain(public).chain([Reusable::Mac(*network, *mac)]);
     let is_withheld = |it| delivered(edit, it, project).is_some();
     if binding.is_none() && (held.any(is_withheld) || forgotten(edit, &port.object).is_some()) {
         let message = "The cloud was restored, and a host may still deliver this port's address to \
