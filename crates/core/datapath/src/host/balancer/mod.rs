@@ -1,7 +1,6 @@
 //! What a host tells choosers about its members, and what it asks as a chooser.
 
 mod bounds;
-pub mod calls;
 mod claims;
 mod datagrams;
 mod left_behind;

@@ -1,7 +1,7 @@
 //! A member that sees its clients' addresses answers them with what looks like a call of its own.
 //!
 //! While such flows may be missing, its socket sends only by a flow, even on a port that otherwise keeps none. It opens
-//! one only to a VM that is known to be no client. Any other would leave by another address, and hold the client's tuple.
+//! none to a possible client: that would leave by another address, and hold the client's tuple.
 
 use meshgate_model::Id;
 use meshgate_wire::packet::{FlowKey, PacketMeta, Transport, protocol};
@@ -17,33 +17,14 @@ use crate::{
 };
 
 impl<'a> View<'a> {
-    /// Whether a new flow of the VM's needs the word of its peer's host.
-    #[inline]
-    pub fn must_ask_peer(&self, flow: &Flow) -> bool {
-        may_be_lost_reply(self, &flow.original, flow.peer) && has_witness(self, flow)
-    }
-
-    /// Whether this port's VM is sure to have no balanced flow that the port `sender` would answer with that tuple.
-    pub fn is_no_client(&self, sender: Id, key: &FlowKey) -> bool {
-        let has_called = |Service { balancer, listener, .. }| {
-            balancer.vip_like(key.source).is_some_and(|destination| {
-                let destination_port = listener.protocol_port;
-                let call = FlowKey { destination, destination_port, ..key.reversed() };
-                self.flows.find(self.port_index, &call, self.now).is_some()
-            })
-        };
-        let mut services = self.services_of(sender, key).peekable();
-        !self.may_lack_balanced() && services.peek().is_some() && !services.any(has_called)
-    }
-
     #[inline]
     fn may_lack_balanced(&self) -> bool {
         self.may_lack_picks && self.now < self.knows_balanced_from
     }
 
     /// The listeners whose clients a member, up or down, sees at the socket that sends this tuple.
-    fn services_of(&self, port: Id, key: &FlowKey) -> impl Iterator<Item = Service<'a>> {
-        let socket = (key.source, key.source_port);
+    fn services_of(&self, key: &FlowKey) -> impl Iterator<Item = Service<'a>> {
+        let (port, socket) = (self.id, (key.source, key.source_port));
         let balancers = self.tenant.balancers.as_deref().filter(|_| key.protocol == protocol::UDP);
         let services = balancers.into_iter().flat_map(move |all| {
             let members = all.members_of(port).into_iter().filter_map(|id| all.member(id));
@@ -57,7 +38,7 @@ impl<'a> View<'a> {
 /// For a flow that the VM would open.
 #[inline]
 pub fn check_is_no_lost_reply(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    let is_refused = may_be_lost_reply(view, &flow.original, flow.peer) && !has_witness(view, flow);
+    let is_refused = may_be_lost_reply(view, &flow.original, flow.peer);
     if is_refused { Err(DropReason::Unconfirmed) } else { Ok(()) }
 }
 
@@ -79,15 +60,10 @@ pub fn may_be_lost_reply(view: &View, key: &FlowKey, peer: Id) -> bool {
 
 /// Whether the VM's datagrams with this tuple may be those of a member to its client.
 pub(super) fn may_be_reply(view: &View, key: &FlowKey, peer: Id) -> bool {
-    view.services_of(view.id, key).any(|Service { balancer, listener, .. }| {
+    view.services_of(key).any(|Service { balancer, listener, .. }| {
         let mut alike = balancer.addresses().filter(|it| it.is_ipv4() == key.source.is_ipv4());
         listener.allows(key.destination)
             && (peer != Peer::OUTSIDE.id
                 || alike.any(|it| view.tenant.way_to_balancer(balancer, it).is_some()))
     })
-}
-
-/// Whether only the peer's host can have had the client's flow.
-fn has_witness(view: &View, flow: &Flow) -> bool {
-    view.tenant.ports.fixed_ips(flow.peer).any(|it| it == flow.original.destination)
 }
