@@ -22,15 +22,12 @@ A store that is lost cannot say who was away, so CF4's fix does not help. 9 conn
 |---|---|
 | The restore dates every member. | Written and taken out again. All lose what they know of each other, so beside one dead host each such restore would stop the listener and end all its connections. |
 | After a restore, whoever counts more than the limit cuts. | Rejected: a restore that lowers a limit would cut connections. |
-| The same, but only a member whose host has missed config of the old epoch that another's had. | Chosen. Only such a host can have missed its member's absence. |
+| The same, but only a member whose host has missed config of the old epoch that another's had. | Built in 5f037433. [Any missed write then cut connections above a lowered limit.](DE2-restore-cuts-above-a-lower-limit.md) |
+| The same, but only if another says that it has counted without this member, by config that this host has missed. | Chosen. |
 
-**Cost.** After a restore, each member with connections under a limit counts once a second until all others have answered.
-If a restore lowers a limit, a host that was behind loses the connections beyond it. So may any, beside one that does not remember the old epoch or runs 0.3.0.
+**Cost.** After a restore, each member with connections under a limit counts once a second until all others have answered. That doubt is saved beside the bounds.
 
-The doubt is saved beside the bounds, so it outlasts a restart. A member that has left its silent host cannot have that host count, so its late flows of the old epoch come back as cut ones.
-The first rule for that took any import by a serving port for late. It also cut the flows of a prompt move, and a lower limit then ended 4 of 12.
+**Tests.** `a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit`, `a_member_that_such_a_restore_brings_back_stays_in_doubt_through_a_restart` and `a_restore_of_a_lower_limit_cuts_no_connection`.
 
-**Tests.** `a_member_that_the_restore_of_a_lost_store_brings_back_returns_only_within_the_limit`, two more of `a_member_that_such_a_restore_brings_back`, and `a_restore_of_a_lower_limit_cuts_no_connection`.
-
-**Open.** The doubt does not follow a prompt move. That matters only while another member's host is silent, so it takes three faults. The first rule above covered idle connections there, at the cost of that loss.
-Handing the doubt over was not attempted. `a_member_that_such_a_restore_brings_back_stays_in_doubt_through_a_move` is expected to fail.
+**Open.** The doubt does not follow a move, and the others' memory of the absence outlasts no move or restart. Cutting a moved member's flows of the old epoch was built twice, in 58bdf166 and 4d26455d.
+Both ended connections above a lowered limit, and were taken out. The other two tests of `a_member_that_such_a_restore_brings_back` are expected to fail.

@@ -119,9 +119,9 @@ pub struct HeldShare {
     /// The most that each of the question's unknown members may hold, as far as this one knows.
     #[schema(4)]
     pub bounds: Vec<(Id, u32)>,
-    /// The last version that its host has had before the question's epoch, if it remembers.
+    /// The last version by which it has counted without the asker, if it remembers one.
     #[schema(5)]
-    pub reached: Option<Version>,
+    pub absent_at: Option<Version>,
 }
 
 /// The question whether a member has a connection.

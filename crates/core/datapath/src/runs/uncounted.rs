@@ -28,11 +28,6 @@ pub fn admit(flow: Flow, cx: &mut Context) -> Flow {
     if !is_limited(&flow, cx) || flow.proto.is_cut() {
         return flow;
     }
-    // A restore may have erased an absence in which its room was given away, and its silent host could not find that out.
-    let is_late = cx.ownership().has_served && !cx.ownership().is_imported;
-    if is_late && flow.validated.epoch() < cx.epoch() {
-        cx.update_ownership(|it| it.is_uncounted = true);
-    }
     match cx.host.flows.find_translated(cx.index, &flow.original, cx.host.now) {
         Some(held) if !held.flow.proto.is_cut() => flow,
         _ if cx.ownership().is_uncounted => flow.awaiting_room(cx.host.now),

@@ -14,6 +14,9 @@ use crate::time::Time;
 /// The even share is saved in place of this member, which no pool has.
 const EVEN: Id = Id::SECRET;
 
+/// Beyond so many, the oldest member's absence is forgotten.
+const MAX_ABSENT: usize = 64;
+
 #[derive(Debug, Default)]
 pub struct Bounds {
     /// Each with when it came.
@@ -24,6 +27,8 @@ pub struct Bounds {
     even: u32,
     /// The members that have asked by a newer config than this host's, with its version.
     strangers: BTreeMap<Id, Version>,
+    /// The members for which a count has kept no room, with the version of the last such count.
+    absent: BTreeMap<Id, Version>,
     series: Option<Series>,
 }
 
@@ -73,6 +78,17 @@ impl Bounds {
         self.strangers.insert(member, version);
     }
 
+    pub fn note_absent(&mut self, member: Id, version: Version) {
+        self.absent.insert(member, version);
+        if self.absent.len() > MAX_ABSENT {
+            self.absent.pop_first();
+        }
+    }
+
+    pub fn absent_at(&self, member: Id) -> Option<Version> {
+        self.absent.get(&member).copied()
+    }
+
     pub fn of(&self, member: Id) -> Option<u32> {
         let unheard = self.complete_after.filter(|&it| it < member).and(Some(0));
         Some(self.heard.get(&member).map(|it| it.0).or(unheard)?.max(self.even))
@@ -81,7 +97,9 @@ impl Bounds {
     /// Forgets the members that have left a pool of this version. Returns what those may hold that have yet to come.
     pub fn follow_pool(&mut self, version: Version, has: impl Fn(Id) -> bool) -> u32 {
         self.strangers.retain(|&id, since| version < *since && !has(id));
-        self.heard.retain(|&id, _| has(id) || self.strangers.contains_key(&id));
+        let gone =
+            self.heard.extract_if(.., |&id, _| !has(id) && !self.strangers.contains_key(&id));
+        Vec::from_iter(gone).into_iter().for_each(|(id, _)| self.note_absent(id, version));
         self.strangers
             .keys()
             .filter_map(|it| Some(self.heard.get(it)?.0))

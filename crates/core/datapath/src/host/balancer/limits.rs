@@ -86,7 +86,7 @@ struct Count {
     /// The sums of the answers.
     open: u32,
     held: u32,
-    /// A member with connections may have had config that a restore has erased, and that this host has missed.
+    /// A member with connections has counted without this one, by config that a restore has erased and this host has missed.
     is_overtaken: bool,
 }
 
@@ -450,7 +450,7 @@ impl Executor {
             .filter(|&id| id != question.from)
             .filter_map(|id| Some((id, share.bounds.of(id)?)))
             .collect();
-        Some(HeldShare { question, open: 0, held: 0, bounds, reached: None })
+        Some(HeldShare { question, open: 0, held: 0, bounds, absent_at: None })
     }
 
     /// Sends the questions that are due, and ends the count once none is open.
@@ -518,6 +518,9 @@ impl Executor {
                     unknown: unknown.clone(),
                 };
                 let host = port.and_then(|it| self.host_of(it));
+                if host.is_none() {
+                    self.listeners.limits.shares.get_mut(&holder)?.bounds.note_absent(to, version);
+                }
                 if let Some((host, port)) = host.filter(|it| it.id != asker.id).zip(port) {
                     let message = Message::AskShare(question.into());
                     self.output.state_message(&self.config, host, port, &message, sink);
@@ -548,8 +551,8 @@ impl Executor {
                 port.is_some_and(|id| self.host_of(ObjectRef { tenant, id }).is_some());
             self.listeners.limits.remove_share(holder, config.version);
             let has_none = !is_elsewhere && config.version >= version;
-            let (bounds, reached) = Default::default();
-            return has_none.then_some(HeldShare { question, open: 0, held: 0, bounds, reached });
+            let (bounds, absent_at) = Default::default();
+            return has_none.then_some(HeldShare { question, open: 0, held: 0, bounds, absent_at });
         };
         if local.phase() == Phase::Importing {
             return None;
@@ -560,7 +563,7 @@ impl Executor {
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
         self.listeners.limits.load_share(holder, generation, (service, config.version));
-        let Limits { shares, uncounted, saved, restores, .. } = &mut self.listeners.limits;
+        let Limits { shares, uncounted, saved, .. } = &mut self.listeners.limits;
         let share = shares.get_mut(&holder)?;
         share.silent.remove(&question.from);
         share.bounds.note_even_share(even, false);
@@ -599,8 +602,8 @@ impl Executor {
         let held = share.allowed.max(share.count.as_ref().map_or(0, |it| it.claim)).max(open);
         let unknown = question.unknown.iter().take(MAX_UNKNOWN);
         let bounds = unknown.filter_map(|&id| Some((id, share.bounds.of(id)?))).collect();
-        let reached = restores.reached(tenant, version.epoch());
-        Some(HeldShare { question, open: here, held, bounds, reached })
+        let absent_at = share.bounds.absent_at(question.from);
+        Some(HeldShare { question, open: here, held, bounds, absent_at })
     }
 
     pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, sink: &mut dyn Sink) {
@@ -613,7 +616,7 @@ impl Executor {
     fn add_share(
         &mut self,
         tenant: TenantId,
-        HeldShare { question, open, held, bounds, reached }: HeldShare,
+        HeldShare { question, open, held, bounds, absent_at }: HeldShare,
     ) -> Option<Holder> {
         let holder = (ObjectRef { tenant, id: question.listener }, question.from);
         let share = self.listeners.limits.shares.get_mut(&holder)?;
@@ -631,7 +634,7 @@ impl Executor {
             (count.open, count.held) =
                 (count.open.saturating_add(open), count.held.saturating_add(held));
             count.is_overtaken |=
-                open > 0 && self.listeners.limits.restores.is_behind(holder, reached);
+                open > 0 && self.listeners.limits.restores.has_missed(holder, absent_at);
             for (member, held) in bounds.into_iter().chain([(question.to, held)]) {
                 share.bounds.hear(member, held, count.started, self.now);
             }

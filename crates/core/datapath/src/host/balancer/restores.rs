@@ -1,7 +1,7 @@
 //! A restore may erase that a member was away, and that the others have taken its room.
 //!
 //! Only a member whose host has missed some of the erased config can have kept its connections through that. So after a restore each
-//! member counts. If the limit is passed, and another's host had got further than its own, its connections come back as cut ones do.
+//! member counts. If the limit is passed, and another has counted without it by config that its host has missed, its connections come back as cut ones do.
 
 use std::collections::BTreeMap;
 
@@ -29,14 +29,14 @@ impl Restores {
     }
 
     /// How far this host had got before that epoch.
-    pub fn reached(&self, tenant: TenantId, epoch: Epoch) -> Option<Version> {
+    fn reached(&self, tenant: TenantId, epoch: Epoch) -> Option<Version> {
         let &(version, erased) = self.versions.get(&tenant)?;
         (version.epoch() < epoch).then_some(version).or(erased)
     }
 
-    /// Whether that member is in doubt, and another's host may have had config from before the restore that this one has missed.
-    pub fn is_behind(&self, holder: Holder, other: Option<Version>) -> bool {
-        self.unchecked.get(&holder).is_some_and(|&own| other.is_none_or(|it| it > own))
+    /// Whether that member is in doubt, and another has counted without it by config that this host has missed.
+    pub fn has_missed(&self, holder: Holder, absent_at: Option<Version>) -> bool {
+        self.unchecked.get(&holder).is_some_and(|&own| absent_at > Some(own))
     }
 
     /// Call it when a member is written. Its port may have yet to follow the `restore` that began an epoch.
