@@ -192,7 +192,7 @@ fn a_free_address_of_a_routed_prefix_is_nobodys() {
 
 /// A next hop would be a router's, a VM's or nobody's address, and may change while the lease lasts.
 #[test]
-fn a_lease_leads_to_the_hosts_services_by_no_next_hop() {
+fn a_lease_with_a_gateway_leads_to_the_hosts_services_by_no_next_hop() {
     let mut world = World::dual_stack();
     let vm = world.vm(0, "10.0.0.5");
     world.hosts[0].has_proxy = true;
