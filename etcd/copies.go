@@ -5,6 +5,7 @@ package main
 import (
 	"errors"
 	"io/fs"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -27,6 +28,7 @@ func isCopy(etcd *etcdserver.EtcdServer) bool {
 func markCopies(etcd *etcdserver.EtcdServer, peers http.Handler) http.Handler {
 	return http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
+			keepIfDisputed(etcd)
 			if err := touch(copyMark(etcd)); err != nil {
 				http.Error(reply, err.Error(), http.StatusInternalServerError)
 				return
@@ -34,6 +36,20 @@ func markCopies(etcd *etcdserver.EtcdServer, peers http.Handler) http.Handler {
 		}
 		peers.ServeHTTP(reply, request)
 	})
+}
+
+// A database that differs from the leader's may be the only sound one. The names are those of data.rs.
+func keepIfDisputed(etcd *etcdserver.EtcdServer) {
+	if _, err := os.Stat(filepath.Join(etcd.Cfg.MemberDir(), "disputed")); err != nil || isCopy(etcd) {
+		return
+	}
+	kept := filepath.Join(filepath.Dir(filepath.Clean(etcd.Cfg.DataDir)), "db.replaced")
+	_ = os.Remove(kept)
+	if err := os.Link(etcd.Cfg.BackendPath(), kept); err != nil {
+		log.Printf("cannot keep the disputed database: %v", err)
+		return
+	}
+	log.Printf("the leader's database takes the place of a disputed one, which is kept as %s", kept)
 }
 
 func touch(path string) error {

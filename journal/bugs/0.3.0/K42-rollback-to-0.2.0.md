@@ -4,11 +4,13 @@
 
 **Cause.** Release 0.2.0 refuses a rollback guard with a later format word, and with it the table. Its programs cannot change.
 
-**No fix was built,** and there is no proof that none is possible. Two were weighed:
+**Failed attempt** (e4b33109). It kept 0.2.0's format word, wrote that release's account of each table beside ours, and marked the guard as ours in a word of the header.
+The case K42 then held, also for a rollback to 0.3.0, and `rolling_upgrade` passed with seed 1. But:
 
-| idea | what stands against it |
-|---|---|
-| Keep 0.2.0's format word and its record of each port beside ours, until the upgrade is final. | 0.3.0 takes any guard with that word for 0.2.0's, and rebuilds each table from the old record, without its run's name. So this would damage the rollback by one release, which works, for the sake of that by two. A host also does not know when an upgrade is final. |
-| Convert the files when the agent is stopped for a rollback. | The agent cannot tell that stop from any other, so it would be one more step for the operator. Migrating the guests first is such a step already. |
+- `moves_during_upgrade` lost the connections of all six guests that left during their host's upgrade, in both runs. Without the attempt it passed in all three. The likely cause is that 0.2.0 uses the marked word itself.
+- The largest record no longer fits its block, and one that is cut short can cost the host its whole guard, with no rollback at all.
+- By its code, 0.3.0 takes such a guard for 0.2.0's, and doubts every hypervisor's report. That puts the rollback by one release at risk for the sake of that by two.
 
-Either would hand 0.2.0 a table that it then chooses by binding, which is what gave second translations before runs had names.
+The first two could perhaps be mended, so this is no proof. 0.2.0 would also choose the table by binding, which is what gave second translations before runs had names.
+
+**Not built:** converting the files when the agent is stopped for a rollback. The agent cannot tell that stop from any other, so it would be one more step for the operator. Migrating the guests first is such a step already.

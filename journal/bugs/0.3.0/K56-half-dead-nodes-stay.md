@@ -12,4 +12,12 @@ An API server's `/healthz` still does not say that it is slow. If all are overlo
 
 ## Loss toward the border router (open)
 
-The probes stay in the underlay, and the border router answers ARP. A gateway would have to send probes to a public address by way of that router, and no address is sure to lead back to it. That was not attempted. The case K56b is expected to fail.
+The probes stay in the underlay, and the border router answers ARP. A gateway would have to send probes to a public address by way of that router, and no address is sure to lead back to it. Without such help, a gateway that loses one-way datagrams looks like servers that do not answer them.
+
+**Failed attempt** (d7ec86b9). It compared the bytes written to the TUN device with those that left by the uplink, and withdrew for 30 s if under half had.
+
+- The case K56b stayed broken. Its gateway has one device for the uplink and the underlay, whose own traffic probably hid the loss.
+- With UDP port 25 filtered on both gateways, one VM that sent there took a sound gateway out of service.
+- It could not see a loss beyond the device.
+
+The case K56b is expected to fail.

@@ -72,6 +72,9 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
             }
             Verdict::Damaged => return End::Damaged,
             Verdict::Disputed => {
+                if let Err(error) = supervisor.files.note_dispute() {
+                    tracing::warn!("cannot write to --dir: {error}");
+                }
                 tracing::warn!("this database differs from another member's, and no third decides");
                 sleep(DISPUTE_PAUSE + INTERVAL_PER_MIB * mib / 10).await;
             }
@@ -165,7 +168,7 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
     };
     if others.iter().all(|(_, it)| it.answer == own.answer) {
         if others.len() + 1 == members
-            && let Err(error) = supervisor.files.confirm_copy(copy)
+            && let Err(error) = supervisor.files.note_agreement(copy)
         {
             tracing::warn!("cannot write to --dir: {error}");
         }

@@ -5,6 +5,7 @@
 //! etcd/member/owner    the name of the member that it belongs to
 //! etcd/member/damaged  there once its database was found to differ from the others'
 //! etcd/member/copied   there from when etcd is sent a database until every member has agreed with it
+//! etcd/member/disputed there from when nobody can tell whose database is sound until all agree
 //! etcd/member/alone    there from `force-start --alone` until the member serves
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
@@ -32,6 +33,7 @@ use super::wal::Wal;
 const OWNER: &str = "etcd/member/owner";
 const DAMAGED: &str = "etcd/member/damaged";
 const COPIED: &str = "etcd/member/copied";
+const DISPUTED: &str = "etcd/member/disputed";
 const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
@@ -106,8 +108,14 @@ impl Files {
         stamp(&self.0.join(COPIED)).ok()
     }
 
-    /// Call it once every member has agreed with the copy that had this stamp.
-    pub fn confirm_copy(&self, compared: Option<Stamp>) -> io::Result<()> {
+    /// From now on the database is kept if another takes its place, also by etcd.
+    pub fn note_dispute(&self) -> io::Result<()> {
+        self.set(DISPUTED, Some(""))
+    }
+
+    /// Call it once every member has agreed with the database, which had this [stamp](Self::copy_stamp).
+    pub fn note_agreement(&self, compared: Option<Stamp>) -> io::Result<()> {
+        self.set(DISPUTED, None)?;
         if self.copy_stamp() == compared { self.set(COPIED, None) } else { Ok(()) }
     }
 
@@ -277,7 +285,7 @@ impl DataDir {
         self.reread();
         // Damage that was copied can outvote a sound database. The member needs room for the next one first.
         let has_room = |free| free > 3 * self.files.database_bytes() + LOW_DISK_BYTES;
-        if self.files.has(DAMAGED) {
+        if self.files.has(DAMAGED) || self.files.has(DISPUTED) && !self.files.has(COPIED) {
             let kept = self.files.root().join(REPLACED);
             if self.free_bytes().is_ok_and(has_room)
                 && fs::rename(self.files.database(), &kept).is_ok()
