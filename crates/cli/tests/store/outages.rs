@@ -225,6 +225,8 @@ async fn a_member_that_misses_its_own_announcement_serves_as_soon_as_it_has_caug
     members.env = vec![("ETCD_LOG_LEVEL", "warn")];
     members.start_all().await;
     let mut writer = Writer::new(&members).await;
+    // On a busy machine they would move the leadership to one of those that are killed.
+    members.all().for_each(|member| members.signal_supervisor(member, Signal::STOP));
     writer.save(1).await;
     let leader = members.leader().await;
     let [late, rest @ ..] = [1, 2, 3, 4].map(|it| (leader + it) % 5);
