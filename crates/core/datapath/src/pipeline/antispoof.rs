@@ -58,10 +58,18 @@ pub fn check_reverse_path(view: &View, key: &FlowKey) -> Result<(), DropReason> 
 ///
 /// Behind a middlebox, nobody can tell where a packet came from. So the rules of its addressee are asked here too.
 pub fn check_overlap(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    check_own_rules(view, flow)?;
+    let poses =
+        view.tenant.private_ranges.contains(flow.original.source) && misleads_addressee(view, flow);
+    if poses { Err(DropReason::InsideSource) } else { Ok(()) }
+}
+
+/// This port's part of that. It is all that is left for a filter, to which another port's host has passed the flow.
+pub fn check_own_rules(view: &View, flow: &Flow) -> Result<(), DropReason> {
     let source = flow.original.source;
-    let poses = view.tenant.private_ranges.contains(source)
-        && (acl::check_against(view, flow, anyone(source)).is_err()
-            || misleads_addressee(view, flow));
+    let poses = flow.opener == Side::Peer
+        && view.tenant.private_ranges.contains(source)
+        && acl::check_against(view, flow, anyone(source)).is_err();
     if poses { Err(DropReason::InsideSource) } else { Ok(()) }
 }
 

@@ -10,7 +10,7 @@ use super::{CtState, Firewall, Plan, View, balancer, can_open, conntrack::Peer};
 use crate::{
     conntrack::Side,
     revocation,
-    tables::{PortEntry, RemoteEndpoint},
+    tables::{PortEntry, RemoteEndpoint, unspecified},
 };
 
 impl Plan<'_> {
@@ -70,11 +70,16 @@ impl View<'_> {
             _ => self.id,
         };
         let groups = self.tenant.groups_of(receiver.id(), sender, key.source);
-        let objection = revocation::objection(
-            (Firewall::of(self.tenant, receiver), receiver.is_stateless()),
-            RemoteEndpoint { address: key.source, groups: &groups },
-            (&key, meta.transport),
-        );
+        let rules = (Firewall::of(self.tenant, receiver), receiver.is_stateless());
+        let judge = |address, groups| {
+            revocation::objection(rules, RemoteEndpoint { address, groups }, (&key, meta.transport))
+        };
+        let poses = || {
+            side == Side::Peer
+                && self.tenant.private_ranges.contains(key.source)
+                && judge(unspecified(key.source), &[]).is_some()
+        };
+        let objection = judge(key.source, &groups).or_else(|| poses().then_some(Objection::AsCall));
         objection.filter(|&it| it != Objection::AsCall || flow.is_none_or(|it| it.opener == side))
     }
 }

@@ -260,6 +260,25 @@ fn a_host_that_has_missed_the_loss_of_one_address_delivers_only_the_others_answe
 }
 
 #[test]
+fn a_host_that_has_missed_a_routes_deletion_delivers_no_datagram_to_an_address_behind_its_vm() {
+    for is_secured in [true, false] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| {
+            cloud.allow_pair(vm, "10.96.0.0/24");
+            cloud.port(vm).port_security = is_secured;
+            cloud.route(ROUTER, "10.96.0.0/16", "10.0.0.5");
+        });
+        let call = Packet::new("10.96.0.10:7".parse().unwrap(), SERVER.parse().unwrap(), Kind::Udp);
+        let answer = world.send(vm, &call).unwrap().1.reply(Kind::Udp);
+        world.cut(0, true);
+        assert!(world.send(Party::Outside, &answer).is_some());
+        world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+        assert!(world.send(Party::Outside, &answer).is_none());
+    }
+}
+
+#[test]
 fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
     for set_up in KINDS_OF_PORT {
         let attach: Change = |cloud, _| {

@@ -166,6 +166,32 @@ fn a_host_that_has_missed_the_end_of_a_rule_for_anybody_lets_nobody_pose_as_the_
 }
 
 #[test]
+fn the_outside_does_not_pose_as_the_tenant_to_a_filters_own_rules() {
+    for (is_stateless, is_cut) in [(false, false), (true, false), (false, true)] {
+        let mut site = Site::new(|_| ());
+        let (server, filter) = (site.server, site.middleboxes[0]);
+        site.world.edit(|cloud| {
+            cloud.port(server).groups = [GROUP][..].into();
+            cloud.port(filter).groups = [SERVERS][..].into();
+            cloud.port(filter).is_stateless = is_stateless;
+        });
+        let call = |port| {
+            let to = "198.19.0.2:80".parse().unwrap();
+            Packet::new(SocketAddrV4::new(ip(FORGED[0]), port), to, Kind::Udp)
+        };
+        assert_eq!(site.world.send(Party::Outside, &call(1)).map(|it| it.0), Some(filter.into()));
+        site.world.cut(1, is_cut);
+        site.close_server();
+        for port in [1, 2] {
+            assert!(
+                site.world.send(Party::Outside, &call(port)).is_none(),
+                "{is_stateless} {is_cut}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_middleboxs_host_that_has_missed_a_change_lets_nobody_pose_as_the_tenant() {
     for set_up in MIDDLEBOXES {
         let mut site = Site::new(set_up);

@@ -104,7 +104,9 @@ impl Config {
                 let &(likely, its_way) = ways.iter().min_by_key(|it| it.1)?;
                 let may_have_ended =
                     |way| way == WayIn::Down || way == WayIn::Diverted && follows_routes;
-                let since = match ways.iter().any(|it| may_have_ended(it.1)) {
+                let since = match ways.iter().any(|it| may_have_ended(it.1))
+                    || follows_routes && owner.has_unlisted_addresses()
+                {
                     true => for_open(owner_id),
                     false => owner.shrunk.min(revoked),
                 };
