@@ -8,7 +8,7 @@
 - **The same elsewhere:** with no middlebox, a host that had missed the end of a rule or an `allowed_cidrs` for anybody admitted such a source, since its gateway judged only the source itself. It now judges both.
 - **Test:** `posing.rs`, with three kinds of middlebox, and the cases CG3a to CG3c.
 - **Cost:** only for an outside that uses a range of one of the tenant's subnets. Behind a middlebox, it reaches no member if one of them admits that range but not everybody, and no IPv6 address that only a wide pair covers.
-  It does not pass a middlebox whose host hears no relay and has missed any change. Through one without flows, its answers need a rule for anybody if a port of the tenant has the same address.
+  It opens no flow through a middlebox whose host has missed any change, and [its answers may be refused](DD8-overlap-behind-a-middlebox.md).
   A gateway looks up the source of each packet for a port whose host has not shown the newest version. That was not measured.
 
 | option | why not |

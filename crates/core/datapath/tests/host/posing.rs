@@ -192,6 +192,22 @@ fn the_outside_does_not_pose_as_the_tenant_to_a_filters_own_rules() {
 }
 
 #[test]
+fn a_connection_from_a_tenants_range_passes_a_cut_off_middlebox_until_a_permission_goes() {
+    for close in [Site::close_server, Site::close_listener] {
+        let mut site = Site::new(|_| ());
+        let from = SocketAddrV4::new(ip(FORGED[0]), 1);
+        let call = Packet::new(from, "198.19.0.1:80".parse().unwrap(), Kind::tcp("S", 1, 0));
+        assert!(site.world.send(Party::Outside, &call).is_some());
+        let next = Packet { kind: Kind::tcp("A", 2, 1), ..call };
+        site.world.cut(1, true);
+        site.world.vm(2, "10.0.0.9");
+        assert!(site.world.send(Party::Outside, &next).is_some());
+        close(&mut site);
+        assert!(site.world.send(Party::Outside, &next).is_none());
+    }
+}
+
+#[test]
 fn a_middleboxs_host_that_has_missed_a_change_lets_nobody_pose_as_the_tenant() {
     for set_up in MIDDLEBOXES {
         let mut site = Site::new(set_up);

@@ -55,7 +55,9 @@ impl Config {
         let topology = tenant.topology.as_ref().filter(|_| port.host_version < tenant.version)?;
         let packet = Ip::parse_bare(packet).ok()?;
         if topology.is_private(packet.source()) && self.may_pose(to, member, packet.key()) {
-            return Some(Advice { objection: Some(Objection::Wholly), ..Advice::default() });
+            let objection = if member.is_some() { Objection::Wholly } else { Objection::Unsure(0) };
+            let doubt = Objection::distance(tenant.version, revoked.max(tenant.listened));
+            return Some(Advice { objection: Some(objection), private: None, doubt: Some(doubt) });
         }
         if port.host_version >= revoked.max(tenant.repointed) {
             return None;
