@@ -35,8 +35,8 @@ def restarted():
         lab.restart("h0")
     edits, size = 0, 0
     while size <= (size := log.stat().st_size):
-        pairs = [{"ip_address": f"172.21.{edits % 2}.{it}"} for it in range(1, 11)]
-        lab.edit("port", guest.port, allowed_address_pairs=pairs)
+        options = [{"opt_name": "bootfile-name", "opt_value": str(edits % 2) * 200}]
+        lab.edit("port", guest.port, extra_dhcp_opts=options)
         edits += 1
     time.sleep(2)
     before = len(tools.send(guest, machine))
