@@ -2,7 +2,7 @@
 """SCTP beside release 0.3.0, whose programs are in MG_LAST. The guests speak it on raw sockets.
 
 lost      the gateways are upgraded, the hosts not yet, and the VM's host loses its table. Control: nothing is upgraded.
-early     the same with an upgraded host and old gateways, and the VM then sends once. Control: all are upgraded.
+early     the same with an upgraded host and old gateways. Control: all are upgraded.
 other     as `early`, but the peer first calls a port that no rule opens.
 later     all is upgraded under an open association, and then the host loses its table. Control: it began upgraded.
 move      the VM migrates to a host of 0.3.0. Control: that host is upgraded.
@@ -98,8 +98,6 @@ def case():
         need(guest.send(peer, (4000, 2905)) and peer.send(guest, (2905, 4000)), "the move ended it")
         lab.api.must("DELETE", f"/security-group-rules/{rule['id']}", who="red")
         time.sleep(4)
-    if how == "early":
-        guest.send(peer, (4000, 2905), 1)
     arrived = peer.send(guest, (3333, 22) if how in ("open", "other") else (2905, 4000), 40)
     broken = arrived if how in ("open", "other", "revoked") else not arrived
     return broken, f"{arrived} of the peer's 40 packets arrived; {vm.host} dropped {lab.drops(vm.host)}"

@@ -1,5 +1,5 @@
 //! A packet in either direction passes only while the config allows its connection at both ends: by the
-//! sender's version at some time between its guest's sending and its leaving, and by the receiver's when it came.
+//! sender's version at some time between its reading and its leaving, and by the receiver's when it came.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +30,7 @@ pub struct End {
 pub struct Verdicts {
     /// By mark.
     senders: BTreeMap<usize, End>,
-    /// By mark, the version at which its guest sent it. Its host may have passed it by any since, and then held it.
+    /// By mark, the version at which its host read it. That may have passed it by any since, and then held it.
     taken: BTreeMap<usize, Version>,
     /// By connection.
     openers: BTreeMap<usize, Version>,

@@ -168,7 +168,7 @@ impl World {
         }
     }
 
-    /// A guest has given that frame to its host.
+    /// A host reads that frame from its guest.
     pub(super) fn taken(&mut self, host: usize, vm: ObjectRef, frame: &[u8]) -> Option<()> {
         let mark = Packet::parse(frame.get(ETHERNET_BYTES..)?).ok()??.mark;
         let held = self.checks.order.held(host, vm.tenant);

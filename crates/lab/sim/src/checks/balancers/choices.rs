@@ -288,7 +288,8 @@ impl Choices {
             let has_stayed = first.is_some_and(|(state, first)| {
                 let vm = ObjectRef { tenant, id: first.port.unwrap_or_default() };
                 states.iter().all(|it| serving(it).is_some_and(|it| it.port == first.port))
-                    && (guests.stopped_at(vm) < holder.read_at
+                    && (guests.stopped_at(vm) == Now::ZERO
+                        || guests.stopped_at(vm) < holder.read_at
                         || has_one_table(vm, holder.since, choice, history))
                     && !(config::is_monitored(state, first)
                         && self.may_have_been_out(vm, scenario, holder.last_at..now))
