@@ -11,4 +11,4 @@
 **Test.** The case BE4b.
 
 **Cost.** After such a loss the peer is not heard until the VM sends, in SCTP at its next heartbeat.
-The case BE3b demanded that it be heard at once, which no host can tell from BE4b. Its VM now sends one packet first.
+The case BE3b demanded that it be heard at once, which no host can tell from BE4b. It is expected to fail. A first edit had its VM send one packet before, which an outside reader found to pass without any recovery.

@@ -223,3 +223,21 @@ fn a_seed_repeats_its_run_exactly() {
     assert_eq!((first.len(), &first), (20, &second));
     assert_ne!(first[0].digest, first[1].digest);
 }
+
+#[test]
+fn a_stale_new_host_gets_the_objection_to_a_call_from_its_guests_old_host() {
+    run(9_000_023_000_882);
+}
+
+#[test]
+fn the_outside_takes_over_a_flow_of_datagrams_whose_peers_prefix_has_changed_tenants() {
+    run(8_000_023_000_606);
+}
+
+#[test]
+fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
+    let violation = meshgate_sim::run(5_000_023_000_125, false).err();
+    meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || {
+        assert_eq!(violation.map(|it| it.check), None);
+    });
+}

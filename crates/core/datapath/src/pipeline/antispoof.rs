@@ -40,8 +40,8 @@ pub fn may_send_as(port: &Port, mac: Mac, address: IpAddr) -> bool {
 /// The reverse path check, for a connection that the outside opens. One that exists needs none, so
 /// ICMP errors pass from any source, and a new route cuts nothing.
 pub fn check_outside_source(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    debug_assert_eq!(flow.opener, Side::Peer);
-    check_reverse_path(view, &flow.original)?;
+    // A flow of datagrams that changes its peer keeps its opener, which may be the VM.
+    check_reverse_path(view, flow.sent_by(Side::Peer))?;
     check_overlap(view, flow)
 }
 
