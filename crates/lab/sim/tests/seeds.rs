@@ -234,10 +234,27 @@ fn the_outside_takes_over_a_flow_of_datagrams_whose_peers_prefix_has_changed_ten
     run(8_000_023_000_606);
 }
 
+fn expect_to_fail(seed: u64, bug: &str) {
+    let violation = meshgate_sim::run(seed, false).err();
+    meshgate_testkit::expect_failure(bug, || assert_eq!(violation.map(|it| it.check), None));
+}
+
 #[test]
 fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
-    let violation = meshgate_sim::run(5_000_023_000_125, false).err();
-    meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || {
-        assert_eq!(violation.map(|it| it.check), None);
-    });
+    expect_to_fail(5_000_023_000_125, "a-repeated-syn-from-a-second-port");
+}
+
+#[test]
+fn no_new_connection_gets_a_lost_ones_public_port_after_a_restore() {
+    expect_to_fail(7_000_024_000_087, "a-lost-connections-port-is-used-after-a-restore");
+}
+
+#[test]
+fn a_member_that_calls_its_own_balancer_keeps_its_flow_through_quick_moves() {
+    expect_to_fail(7_000_024_000_208, "a-udp-flow-changes-members-in-quick-moves");
+}
+
+#[test]
+fn an_ordinary_seed_loses_no_connection_to_its_faults() {
+    expect_to_fail(24_000_353, "lost-after-several-faults");
 }
