@@ -72,6 +72,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     if (port, forward) == (old.port, old.forward) {
         return Ok(());
     }
+    super::ports::reserved::check_first_use(edit, old.floating_ip, call.caller)?;
     remove(edit, id)?;
     add(edit, id, PortForwarding { port, forward, ..old })
 }

@@ -589,7 +589,7 @@ fn a_wiped_store_gives_no_router_an_address_until_every_host_has_caught_up() {
 
 #[test]
 fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project() {
-    let ways = ["associated", "forwarded", "moved", "bound"];
+    let ways = ["associated", "forwarded", "moved", "bound", "edited"];
     for (is_store_lost, way) in ways.into_iter().flat_map(|it| [(false, it), (true, it)]) {
         let rig = &mut start();
         let (public, network) = (rig.public.clone(), rig.create("blue", "network", json!({})));
@@ -608,7 +608,19 @@ fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project
                 200
             );
         }
+        let path = format!("floatingips/{}/port_forwardings", spare["id"].as_str().unwrap());
+        let forwarding = |port: &Value| {
+            json!({"port_forwarding":
+                {"internal_port_id": port, "internal_port": 80, "external_port": 80}})
+        };
+        let made = (way == "edited").then(|| {
+            let made = run(rig, write("blue", "POST", &path, forwarding(&unbound["id"]), None)).1;
+            format!("{path}/{}", made["id"].as_str().unwrap())
+        });
         let backup = rig.store.clone();
+        if let Some(made) = &made {
+            assert_eq!(run(rig, write("blue", "DELETE", made, Value::Null, None)).0, 204);
+        }
         delete(rig, "floatingip", &spare);
         (0..10).for_each(|_| hear(rig, &BOTH));
         let (_, former) = run(rig, port("red", &public, Some(&spare["floating_ip_address"])));
@@ -618,10 +630,9 @@ fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project
         } else {
             begin_restore(rig, &backup);
         }
-        let path = format!("floatingips/{}/port_forwardings", spare["id"].as_str().unwrap());
-        let forwarding = json!({"port_forwarding":
-            {"internal_port_id": heir, "internal_port": 80, "external_port": 80}});
+        let forwarding = forwarding(&json!(heir));
         let request = || match way {
+            "edited" => write("blue", "PUT", made.as_ref().unwrap(), forwarding.clone(), None),
             "bound" => put("port", &unbound, json!({"binding:host_id": "host-1"})),
             "forwarded" => write("blue", "POST", &path, forwarding.clone(), None),
             _ => put("floatingip", &spare, json!({"port_id": heir})),
