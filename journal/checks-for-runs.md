@@ -173,7 +173,7 @@ Left as they are:
 
 ### The rate after these fixes
 
-[The promises](../docs/promises.md#result) have the two final sweeps. No fix for a loss had seen their seeds. Before them, the last full sweep was that of 91,000 seeds above, with 8 wrong answers and 12 losses in a restore.
+[The results of 0.3.0](promise-checks.md#the-results-of-030-and-of-36fdad74) have the two final sweeps. No fix for a loss had seen their seeds. Before them, the last full sweep was that of 91,000 seeds above, with 8 wrong answers and 12 losses in a restore.
 Balancers and some checks of wrong answers changed in the same hours, so the fall is not these fixes' alone.
 
 None of their losses is traced to a cause. At 68a820b1, none had a full table:

@@ -717,7 +717,7 @@ Someone who had not written them read both. `d850096a` **was looser**: it excuse
 ## Seeds 7301 to 7303, on 68a820b1
 
 They ran side by side with 7 jobs each, beside the release's other checks, at load averages of 200 to 650. That was a mistake: they took 38 minutes, and one episode in seven was starved.
-[The promises](../docs/promises.md#what-the-three-seeds-broke) have the results. The load found five faults of the checker:
+[The results](#what-the-three-seeds-broke) are below. The load found five faults of the checker:
 
 | alarm | what the record showed | change |
 |---|---|---|
@@ -729,3 +729,31 @@ They ran side by side with 7 jobs each, beside the release's other checks, at lo
 
 Repeating 88 failed or incomplete episodes was given up, because the first 11 were starved again. Of eight failed ones that were then repeated, two passed, four were incomplete,
 and `nat_at_boot` and `rollbacks` were late again. Those two and `gateways_lose_links` then passed with seed 7303, on `cf8b3dca` and `68a820b1` side by side, at a load average of about 160.
+
+## The results of 0.3.0, and of 36fdad74
+
+All ran on one busy machine of 32 cores. Its load average was about 80 for the first, and 100 to 650 for the others.
+
+| check | commit | result |
+|---|---|---|
+| `make contract`, seed 7311, by somebody who wrote none of it | `36fdad74` | Of 167 episodes, with 1,798 faults and 5.0 million packets, 164 passed. One showed [a bug that is fixed](bugs/0.3.0/CA5-called-off-process-takes-the-table.md), and [two checks were out of date](bugs/0.3.0/checker-out-of-date.md). Played again, `migration_storm_with_gateways` **breaks rows 5, 7 and 16** by [a known bug](../docs/known-issues.md#a-new-public-port-after-3-minutes-of-drops). 63 of the list's 266 rows were not judged. |
+| `make contract`, seeds 7301 to 7303, with the upgrade from 0.2.0 | `68a820b1` | **All three seeds failed.** Of 501 episodes, with 5,334 faults and 13.9 million packets, 405 passed and [19 broke a row](#what-the-three-seeds-broke). 77 were incomplete, nearly all for lack of CPU. Leaks of IPv6, shared networks, balancers, metadata and DNS were not judged in those. 16 of the 177 rows were not checked. Both episodes of features together without random faults passed with each seed. |
+| `make explore`, all kinds, from seed 9,000,000 | `68a820b1` | Of 108,550 new seeds, **2 gave a wrong answer,** and none a late change. Both are UDP that changed members, and `fe9fce96` mends one. **3 lost a connection** or a first try, and 5 more did in a restore. |
+| The same, from seed 9,100,000 | `fe9fce96` | Of 97,500 new seeds, **1 gave a wrong answer,** and none a late change. **7 lost a connection** or a first try, and 6 more did in a restore. Both sweeps together lost 0.5 in 10,000 outside a restore, and the goal is under 1. The checks have [excuses](../crates/lab/sim/README.md#what-is-not-a-wrong-answer), and [the journal](load-balancers.md#what-larger-sweeps-found) has rates without some of them. |
+| `make upgrade`, from 0.2.0 and back | `68a820b1` | With seed 1, its 6 episodes had 142 faults and 126 moves, and broke nothing. With seeds 2 to 7, `rolling_upgrade` kept every connection in the upgrade. **Two of its six rollbacks broke row 65:** each lost one TCP connection, of [a guest with a move under way](../docs/known-issues.md#move-just-after-a-rollback). |
+| `make linearizability`, seeds 1 to 3 | `68a820b1` | All 29,467 operations are linearizable, with three and five store members. |
+| `make model` | | [Its page](../crates/lab/modelcheck/README.md#what-is-checked) has the searches. None finds anything wrong, but six of them leave out [a known bug](../docs/known-issues.md#a-second-port-beside-a-lagging-gateway). |
+
+### What the three seeds broke
+
+| episodes | runs | rows | what happened | cause |
+|---|---|---|---|---|
+| `features_in_a_storm` | 2 | 17, 21, 171, 210 | One balanced UDP flow stayed silent after a gateway's restart. | The history fits [a bug of 0.3.0](bugs/0.3.0/K33-two-members-list-a-flow.md). |
+| `removals` | 1 | 12, 71 | A connection's replies passed after its route was removed. | Fixed in 0.4.0. |
+| `rolling_upgrade` | 1 | 65 | A rollback lost one TCP connection. | [A known bug.](../docs/known-issues.md#move-just-after-a-rollback) |
+| `balancer_monitors_and_limits` | 1 | 174 | Listeners took 28 connections where their limits allow 24. | One member's host started 0.3 s after the other's. Fixed in 0.4.0. |
+| `gateways_lose_links`, `nat_at_boot`, `rollbacks`, `two_dead_members` | 7 | 54, 56, 61, 79 to 81, 90 | Traffic or writes resumed up to 0.5 s late. | Probably the load. Two failed again when repeated, and each passed once the load had fallen. |
+| `full_size_store`, `paired_faults` | 5 | 4, 16, 25, 92 | Nothing: the records show false alarms. | The checks were wrong, and are mended. |
+| `stateless_groups` | 2 | 206 | A reply passed that a remaining rule allows. | The check was wrong, and is mended. |
+
+Six episodes were incomplete with all three seeds. Played again with seed 7301, they passed.

@@ -14,3 +14,12 @@ Two tests on real kernels followed the fixes.
 
 - `a_port_reaches_only_promiscuous_ports_and_its_own_community` waited for the receiver's host to count a drop. The sender's host now leaves that receiver out, so the test waits for the datagram itself.
 - `a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state` demanded that no SYN leaves after a restore has erased a move. The erased host now hands its whole table back, and TCP rightly works. The test kills that host first, and demands the same as before.
+
+## Seed 723661
+
+Somebody who wrote none of the code found two more faults of the checks, and mended them.
+
+- `zones` took a host's echoes of the gateways' full-size probes for guests' traffic. It now leaves out frames of that size, and passed with two seeds.
+- The check of row 307 assumed which gateway a host picks. A zone now decides that.
+
+`wrong_backup_first` and `life_then_wiped_store` still fail, and are unchanged. They make a port beside absent hosts after a lost store, which now gets 409.

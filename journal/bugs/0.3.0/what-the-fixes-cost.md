@@ -29,3 +29,16 @@ One of 36fdad74, which has the claims for balanced UDP, passed with a p99 of 51 
 
 The ranges overlap, so three pairs show no difference. As in the earlier set, the worst p99 is the new code's, and is not traced.
 These VMs are emulated, so the second system call for each TAP frame (K62) is not in these figures.
+
+## The last fixes
+
+0.3.0 and a81af016 ran alternately in the same way. All six runs passed, with a first try of 100%. The hypervisor stole 0.60 and 0.18 cores in the first pair.
+
+| | 0.3.0 (c08b6639) | a81af016 |
+|---|---|---|
+| p99 by probes alone, ms | 101; 39; 38 | 85; 61; 48 |
+| p99 of a move, ms | 71; 25; 21 | 62; 38; 32 |
+| CPU per connection, µs | 996; 813; 787 | 1,072; 939; 881 |
+
+The overall p99 was lost to a print-out that was cut short. **A connection costs 8 to 15% more in each pair,** and both quiet pairs have a longer tail. The cause is not traced.
+The agent's profile was recorded anew for this commit, but on an overloaded machine, so it may favour the wrong paths.

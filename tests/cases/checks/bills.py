@@ -355,6 +355,7 @@ def gateways(lab):
         time.sleep(1)
         return json.loads(sh("ip -j -s link show meshgate0", "g0"))[0]["stats64"]["rx"]["packets"] - before
 
+    lab.run("zone north g0 h0")  # or h0 would choose its gateway at random
     sink = udp("outside", OUTSIDE.ip, 7300)
     spawn(talk)
     time.sleep(1)

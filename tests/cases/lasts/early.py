@@ -37,7 +37,10 @@ def case():
     lab.rule(group, "udp", 5000, six=True, remote_ip_prefix=OFFICE)
     time.sleep(4)
     got, new = passing(forger, sink), passing(bound(lab.guests.outside, FORGED), sink)
-    return got, f"{got} of 20 forged datagrams came from the earlier socket, and {new} from a new one; {lab.drops('h0')}"
+    return (
+        got,
+        f"{got} of 20 forged datagrams came from the earlier socket, and {new} from a new one; {lab.drops('h0')}",
+    )
 
 
 rig.main(case)
