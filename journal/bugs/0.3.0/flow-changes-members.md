@@ -8,6 +8,7 @@
 | 7000024003706 | fails too | The client is a VM. |
 | 7000024004374 | passes | The client is a VM. |
 | 7000024004564 | passes | The client is on the outside, and the last member had a datagram 1 ms before. |
+| 7000024005901 | not played | Nothing more. |
 
 Any change to a core draws other runs, so a pass there does not show a regression, or rule one out.
 

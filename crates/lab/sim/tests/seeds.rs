@@ -251,14 +251,22 @@ fn no_new_connection_gets_a_lost_ones_public_port_after_a_restore() {
 
 #[test]
 fn balanced_datagrams_keep_their_member_through_several_faults() {
-    for seed in [7_000_024_000_208, 7_000_024_003_706, 7_000_024_004_374, 7_000_024_004_564] {
+    for seed in [
+        7_000_024_000_208,
+        7_000_024_003_706,
+        7_000_024_004_374,
+        7_000_024_004_564,
+        7_000_024_005_901,
+    ] {
         expect_to_fail(seed, "a-udp-flow-changes-members-after-several-faults");
     }
 }
 
 #[test]
 fn an_answer_to_the_outside_leaves_from_the_address_that_was_called() {
-    expect_to_fail(6_000_024_004_694, "an-answer-leaves-by-source-nat");
+    for seed in [6_000_024_004_694, 5_000_024_006_253] {
+        expect_to_fail(seed, "an-answer-leaves-by-source-nat");
+    }
 }
 
 #[test]
