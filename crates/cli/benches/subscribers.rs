@@ -22,6 +22,7 @@ use meshgate_model::*;
 use meshgate_pki::{Authority, Credentials, control_name};
 use meshgate_store::Store;
 use meshgate_sync::follow::Follower;
+use meshgate_testkit::Receive;
 use meshgate_wire::stream::{
     Batch, FromAgent, MAX_DOWN_BYTES, RelayProbe, ToAgent, Update, UpdateKind, take_message,
 };
@@ -109,7 +110,7 @@ fn time_one_start(members: &Members) -> Duration {
     socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
     let (started, mut relay, mut reply) = (Instant::now(), start_relay(members, address), [0; 64]);
     loop {
-        let Ok(length) = socket.recv(&mut reply) else {
+        let Ok(length) = socket.receive(&mut reply) else {
             socket.send_to(&RelayProbe::default().encode(), address).unwrap();
             continue;
         };

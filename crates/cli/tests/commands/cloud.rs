@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use meshgate_client::{Client, Outcome, Request, Transport};
 use meshgate_model::Life;
+use meshgate_testkit::Receive;
 use meshgate_wire::vm::{VmRun, VmStart};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -168,7 +169,7 @@ impl Cloud {
         let mut attach = id.as_bytes().to_vec();
         VmRun { number: NonZeroU32::MIN, life: Life(1), start: VmStart::Booted }.write(&mut attach);
         eventually("the agent confirms", || {
-            socket.send(&attach).is_ok() && socket.recv(&mut [0; 16]).is_ok()
+            socket.send(&attach).is_ok() && socket.receive(&mut [0; 16]).is_ok()
         });
     }
 

@@ -1,12 +1,9 @@
 //! Rules that name an address group.
 
-use std::{
-    io::{Read, Write},
-    net::TcpStream,
-    time::Duration,
-};
+use std::{io::Write, net::TcpStream, time::Duration};
 
 use meshgate_client::Request;
+use meshgate_testkit::ReadSome;
 use serde_json::json;
 
 use crate::{
@@ -20,7 +17,7 @@ use crate::{
 pub fn assert_cut(mut stream: &TcpStream) {
     stream.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
     stream.write_all(b"x").unwrap();
-    assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    assert_eq!(stream.read_some(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
 use crate::{
@@ -66,7 +67,7 @@ impl<'a> Server<'a> {
             eventually("each answer arrives, unless it has met a stall", || {
                 missing.retain(|(_, (socket, _))| {
                     socket.set_nonblocking(true).unwrap();
-                    let Ok(length) = socket.recv(&mut [0; 16]) else { return true };
+                    let Ok(length) = socket.receive(&mut [0; 16]) else { return true };
                     (heard_at, late) =
                         (Instant::now(), late + usize::from(length == b"late".len()));
                     false
@@ -153,10 +154,10 @@ fn late_replies_to_a_range_that_a_restore_erased_do_not_reach_another_vm() {
         }
         sleep(SILENCE);
         server.socket.set_nonblocking(true).unwrap();
-        assert!(server.socket.recv(&mut [0; 16]).is_err(), "it has NAT; erased: {is_erased}");
+        assert!(server.socket.receive(&mut [0; 16]).is_err(), "it has NAT; erased: {is_erased}");
         for socket in sockets {
             socket.set_nonblocking(true).unwrap();
-            assert!(socket.recv(&mut [0; 16]).is_err(), "erased: {is_erased}");
+            assert!(socket.receive(&mut [0; 16]).is_err(), "erased: {is_erased}");
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
 use crate::{
@@ -114,7 +115,7 @@ fn a_vm_does_not_reach_a_gateways_own_kernel() {
         for to in [BORDER, Ipv4Addr::new(203, 0, 113, 255), SERVER] {
             socket.send_to(b"x", (to, 179)).unwrap();
         }
-        server.recv(&mut [0; 8]).is_ok()
+        server.receive(&mut [0; 8]).is_ok()
     });
-    assert!(service.recv(&mut [0; 8]).is_err());
+    assert!(service.receive(&mut [0; 8]).is_err());
 }

@@ -1,14 +1,11 @@
 //! A real host forwards whatever its control side is busy with.
 
 use std::{
-    collections::BTreeSet,
-    fs::OpenOptions,
-    io::{Read, Write},
-    net::UdpSocket,
-    os::unix::fs::OpenOptionsExt,
+    collections::BTreeSet, fs::OpenOptions, io::Write, net::UdpSocket, os::unix::fs::OpenOptionsExt,
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::ReadSome;
 use rustix::fs::OFlags;
 use serde_json::json;
 
@@ -44,7 +41,7 @@ fn packets_pass_while_a_write_to_disk_hangs() {
     eventually("the change is in effect", || here.try_run("ping -c 1 -W 1 10.1.0.11").is_err());
     there.ping(here.address(), "");
 
-    while pipe.read(&mut [0; 4096]).is_ok() {}
+    while pipe.read_some(&mut [0; 4096]).is_ok() {}
     cloud.settle();
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{Read, Write},
+    io::Write,
     net::UdpSocket,
     process::{Child, Command},
     sync::Arc,
@@ -15,6 +15,7 @@ use meshgate_sys::{
     die_with_parent,
     tun::{self, Kind},
 };
+use meshgate_testkit::{ReadSome, Receive};
 use serde_json::json;
 
 use crate::{
@@ -94,7 +95,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     let reaches_the_host = || {
         let intruder = guest.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap());
         intruder.send_to(b"x", (BORDER, 9)).unwrap();
-        service.recv(&mut [0]).is_ok()
+        service.receive(&mut [0]).is_ok()
     };
     let filters = || cloud.fleet.run(&format!("tc filter show dev {} ingress", guest.device()));
     eventually("the agent's filter is there", || filters().contains("bpf"));
@@ -109,7 +110,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     // The rules alone must hold too, because they cover the time before the agent attaches.
     cloud.fleet.run(&format!("tc qdisc delete dev {} ingress", guest.device()));
     eventually("the unprotected host is reached", reaches_the_host);
-    while service.recv(&mut [0]).is_ok() {}
+    while service.receive(&mut [0]).is_ok() {}
     cloud.fleet.run(concat!("nft -f ", env!("CARGO_MANIFEST_DIR"), "/../../deploy/taps.nft"));
     assert!(!reaches_the_host());
     peer.exchange(guest.address(), &guest);
@@ -208,7 +209,7 @@ fn shuttle(from: &Arc<File>, to: &Arc<File>) {
     let (from, to, mut frame) = (Arc::downgrade(from), Arc::downgrade(to), vec![0; 1 << 17]);
     thread::spawn(move || {
         while let Some((from, to)) = from.upgrade().zip(to.upgrade()) {
-            match (&*from).read(&mut frame) {
+            match (&*from).read_some(&mut frame) {
                 Ok(length) => drop((&*to).write(&frame[..length])),
                 Err(_) => {
                     drop((from, to));

@@ -3,6 +3,7 @@
 use std::{fs, net::UdpSocket, time::Duration};
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -251,7 +252,7 @@ fn a_query_that_was_held_for_a_dead_proxy_answers_none_of_the_next_proxys() {
     let mut answer = [0; 36];
     eventually("the new proxy answers", || {
         ask(&new);
-        new.recv(&mut answer).is_ok_and(|length| length == answer.len())
+        new.receive(&mut answer).is_ok_and(|length| length == answer.len())
     });
     signal_relays(&site, Signal::CONT);
     assert_eq!((&*outside, &answer[32..]), ("NOERROR 192.0.2.7", &[10, 1, 0, 6][..]));

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meshgate_testkit::Receive;
 use meshgate_wire::packet::{IPV4_BYTES, checksum::Sum, icmp};
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -116,7 +117,7 @@ fn request(number: u16) -> [u8; 8] {
 /// The sequence number of the next packet, if one comes soon and is of this kind.
 fn receive(socket: &UdpSocket, kind: u8) -> Option<u16> {
     let mut packet = [0; IPV4_BYTES + 8];
-    socket.recv(&mut packet).ok()?;
+    socket.receive(&mut packet).ok()?;
     let [.., found, _, _, _, _, _, high, low] = packet;
     (found == kind).then(|| u16::from_be_bytes([high, low]))
 }

@@ -2,7 +2,7 @@
 
 use std::{
     hash::{DefaultHasher, Hasher},
-    io::{Read, Write},
+    io::Write,
     net::{Shutdown, TcpStream},
     sync::{
         Arc,
@@ -13,12 +13,12 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::ReadSome;
 use serde_json::json;
 
 use crate::{
     cloud::{Cloud, SERVER},
     eventually,
-    losses::uninterrupted,
     tenant::{Tenant, id},
 };
 
@@ -55,7 +55,7 @@ impl Transfer {
         });
         let receive = thread::spawn(move || {
             let (mut hash, mut chunk) = (DefaultHasher::new(), vec![0; 1 << 16]);
-            while let length @ 1.. = uninterrupted(|| reader.read(&mut chunk)).unwrap() {
+            while let length @ 1.. = reader.read_some(&mut chunk).unwrap() {
                 hash.write(&chunk[..length]);
                 read.fetch_add(length, Relaxed);
             }

@@ -8,6 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meshgate_testkit::Receive;
+
 use crate::{
     cloud::{Cloud, SERVER},
     eventually,
@@ -71,11 +73,11 @@ fn every_flow_goes_on_when_one_gateway_was_cut_off_and_the_other_dies() {
     let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
     clients.iter().chain([&server]).for_each(|it| it.set_nonblocking(true).unwrap());
     let await_all = || {
-        clients.iter().for_each(|it| while it.recv(&mut [0]).is_ok() {});
+        clients.iter().for_each(|it| while it.receive(&mut [0]).is_ok() {});
         let mut silent = Vec::from_iter(&clients);
         eventually("every flow is answered", || {
-            silent.retain(|it| it.recv(&mut [0]).is_err());
-            while let Ok((_, from)) = server.recv_from(&mut [0]) {
+            silent.retain(|it| it.receive(&mut [0]).is_err());
+            while let Ok((_, from)) = server.receive_from(&mut [0]) {
                 _ = server.send_to(b"!", from);
             }
             silent.iter().for_each(|it| _ = it.send_to(b"?", (SERVER, OPEN_PORT)));

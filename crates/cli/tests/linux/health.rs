@@ -12,6 +12,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::json;
 
 use crate::{cloud::Cloud, eventually, guest::Guest, recovery::flag, tenant::Tenant};
@@ -121,7 +122,7 @@ impl Streams {
         socket.set_nonblocking(true).unwrap();
         while !self.stop.load(Relaxed) {
             let _ = socket.send_to(&[nth as u8], FAR_SERVER);
-            while socket.recv(&mut [0]).is_ok() {
+            while socket.receive(&mut [0]).is_ok() {
                 self.counts[nth][1].fetch_add(1, Relaxed);
             }
             sleep(PACKET_GAP);
@@ -132,7 +133,7 @@ impl Streams {
         socket.set_nonblocking(true).unwrap();
         let (mut callers, mut nth) = ([None; 3], [0]);
         while !self.stop.load(Relaxed) {
-            while let Ok((_, from)) = socket.recv_from(&mut nth) {
+            while let Ok((_, from)) = socket.receive_from(&mut nth) {
                 callers[usize::from(nth[0])] = Some(from);
                 self.counts[usize::from(nth[0])][0].fetch_add(1, Relaxed);
             }

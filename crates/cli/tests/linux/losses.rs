@@ -5,11 +5,13 @@
 //! was under way, and the agent must have counted a drop for it. Any other loss fails the test.
 
 use std::{
-    io::{self, ErrorKind},
+    io::ErrorKind,
     net::{SocketAddr, UdpSocket},
     ops::Range,
     time::{Duration, Instant},
 };
+
+use meshgate_testkit::Receive;
 
 use crate::{
     PATIENCE,
@@ -122,18 +124,8 @@ fn drops(cloud: &Cloud) -> Drops {
 pub fn next_datagram(socket: &UdpSocket) -> Option<(Vec<u8>, SocketAddr)> {
     let mut data = [0; 4_096];
     socket.set_read_timeout(Some(SILENCE)).unwrap();
-    match uninterrupted(|| socket.recv_from(&mut data)) {
+    match socket.receive_from(&mut data) {
         Err(error) if error.kind() == ErrorKind::WouldBlock => None,
         read => read.map(|(length, from)| Some((data[..length].to_vec(), from))).unwrap(),
-    }
-}
-
-/// Linux ends a read that has a timeout at any signal, even at the SIGCHLD of another test's command.
-pub fn uninterrupted<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    loop {
-        match read() {
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            result => return result,
-        }
     }
 }

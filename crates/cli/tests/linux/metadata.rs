@@ -11,6 +11,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_pki::{CONTROL_NAME, Credentials};
+use meshgate_testkit::{ReadSome, Receive};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::{Value, json};
 
@@ -73,7 +74,7 @@ fn a_guest_gets_only_its_own_metadata_whatever_its_address_groups_and_headers() 
         stream
     };
     let _waiting = [(); 64].map(|()| call("/never"));
-    assert_eq!(call("/").read(&mut [0]).unwrap_or(0), 0);
+    assert_eq!(call("/").read_some(&mut [0]).unwrap_or(0), 0);
 
     let guest = &guests[1];
     assert_eq!(curl(guest, "/openstack/latest/user_data", "-m 45").len(), USER_DATA_BYTES);
@@ -224,7 +225,7 @@ fn a_late_answer_from_nova_or_a_name_server_does_not_reach_the_ports_next_guest(
     assert_eq!(server_of(&guest), SERVERS[1]);
     assert_eq!(guest.run("dig @169.254.169.253 +short www.example").trim(), "192.0.2.7");
     stream.set_nonblocking(true).and(socket.set_nonblocking(true)).unwrap();
-    let got = [stream.read(&mut [0; 512]), socket.recv(&mut [0; 512])];
+    let got = [stream.read_some(&mut [0; 512]), socket.receive(&mut [0; 512])];
     assert_eq!(got.map(Result::ok), [None, None]);
 }
 
@@ -254,7 +255,7 @@ fn a_waiting_request_is_reset_after_a_restart_of_the_proxy_and_after_a_move() {
         }
         let mut stream = waiting.unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+        assert_eq!(stream.read_some(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     }
 }
 

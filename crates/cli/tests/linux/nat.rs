@@ -16,13 +16,14 @@ use std::{
 };
 
 use meshgate_sys::die_with_parent;
+use meshgate_testkit::{ReadSome, Receive};
 
 use crate::{
     PATIENCE,
     cloud::{Cloud, SERVER},
     eventually,
     fragments::Mixer,
-    losses::{Losses, SILENCE, uninterrupted},
+    losses::{Losses, SILENCE},
     namespace::Namespace,
     stalls::MAX_WAIT,
     tenant::{OPEN_PORT, Tenant},
@@ -46,7 +47,7 @@ fn serve(namespace: &Namespace, port: u16, closer: Closer) {
     let answer = move |mut stream: TcpStream| {
         let mut request = [0; 4];
         stream.read_exact(&mut request).and_then(|()| stream.write_all(&request))?;
-        if closer == Closer::Client { stream.read(&mut request) } else { Ok(0) }
+        if closer == Closer::Client { stream.read_some(&mut request) } else { Ok(0) }
     };
     thread::spawn(move || {
         listener
@@ -95,9 +96,7 @@ fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<
             .and_then(|()| stream.read_exact(&mut answer))
             .unwrap();
         assert_eq!(answer, number.to_be_bytes());
-        assert!(
-            closer == Closer::Client || uninterrupted(|| stream.read(&mut answer)).unwrap() == 0
-        );
+        assert!(closer == Closer::Client || stream.read_some(&mut answer).unwrap() == 0);
         note_lateness(due);
         began.elapsed()
     };
@@ -274,10 +273,10 @@ fn an_answered_udp_flow_survives_170_s_of_silence() {
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
     let (client, server) = (udp_socket(&guest, 0), udp_socket(&cloud.internet, OPEN_PORT));
     client.send_to(b"?", (SERVER, OPEN_PORT)).unwrap();
-    let (_, public) = server.recv_from(&mut [0]).unwrap();
+    let (_, public) = server.receive_from(&mut [0]).unwrap();
     for silence in [0, 170] {
         sleep(Duration::from_secs(silence));
-        server.send_to(b"!", public).and_then(|_| client.recv(&mut [0])).unwrap();
+        server.send_to(b"!", public).and_then(|_| client.receive(&mut [0])).unwrap();
     }
 }
 
@@ -321,7 +320,7 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
     eventually("the hole is open", || {
         sockets[0].send_to(b"a", publics[1]).unwrap();
         sockets[1].send_to(b"b", publics[0]).unwrap();
-        sockets[0].recv_from(&mut [0]).is_ok_and(|(_, from)| from == publics[1])
+        sockets[0].receive_from(&mut [0]).is_ok_and(|(_, from)| from == publics[1])
     });
     let mut losses = Losses::from_now(&cloud);
     let send = || _ = sockets[0].send_to(b"a", publics[1]).unwrap();

@@ -8,6 +8,7 @@ use std::{
 
 use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::tun::{self, Kind};
+use meshgate_testkit::Receive;
 use nix::sys::socket::{setsockopt, sockopt::UdpGsoSegment};
 
 use crate::{
@@ -68,7 +69,7 @@ fn while_stopped(cloud: &Cloud, agent: &str, act: impl FnOnce()) {
 }
 
 fn has_come(socket: &UdpSocket, length: usize) -> bool {
-    std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
+    std::iter::from_fn(|| socket.receive(&mut [0; 1 << 16]).ok()).any(|read| read == length)
 }
 
 #[test]
@@ -144,7 +145,7 @@ fn segmented_udp_and_tcp_cross_a_guests_own_vxlan() {
                 sender.send_to(&sent, to).unwrap();
                 let mut buffer = [0; 1 << 16];
                 let next =
-                    || receiver.recv(&mut buffer).ok().map(|length| buffer[..length].to_vec());
+                    || receiver.receive(&mut buffer).ok().map(|length| buffer[..length].to_vec());
                 Vec::from_iter(std::iter::from_fn(next)).iter().eq(sent.chunks(DATAGRAM_BYTES))
             });
         }

@@ -2,6 +2,8 @@
 
 use std::{net::UdpSocket, thread, time::Duration};
 
+use meshgate_testkit::Receive;
+
 use crate::{
     cloud::Cloud,
     eventually,
@@ -25,7 +27,7 @@ fn what_has_waited_for_a_paused_agent_is_not_delivered() {
         eventually("a fresh datagram arrives", || {
             send(b"fresh");
             let mut text = [0; 5];
-            let has_come = receiver.0.recv(&mut text).is_ok();
+            let has_come = receiver.0.receive(&mut text).is_ok();
             assert_ne!(&text, b"stale");
             has_come
         });
@@ -55,7 +57,7 @@ fn a_pause_that_begins_as_the_agent_wakes_is_not_taken_for_idle_time() {
     let send = |text: &[u8]| sender.0.send_to(text, ("10.2.0.10", OPEN_PORT)).unwrap();
     let receive = || {
         let mut text = [0; 5];
-        receiver.0.recv(&mut text).ok().map(|_| text)
+        receiver.0.receive(&mut text).ok().map(|_| text)
     };
     let agent = cloud.pid("host-0");
     let delivered = [false, true].map(|is_waking| {

@@ -11,6 +11,7 @@ use std::{
 };
 
 use meshgate_model::SplitMix;
+use meshgate_testkit::Receive;
 
 use crate::{
     cloud::{AGENTS, Cloud, SERVER},
@@ -90,7 +91,7 @@ fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
     let send = |bytes: &[u8]| sender.send_to(bytes, (to.address(), OPEN_PORT)).is_ok();
     let arrivals = |round| {
         let mut first = [0];
-        let all = std::iter::from_fn(|| receiver.recv(&mut first).ok().map(|_| first[0]));
+        let all = std::iter::from_fn(|| receiver.receive(&mut first).ok().map(|_| first[0]));
         all.filter(|&it| it == round).count()
     };
     let agent = cloud.pid("host-0");
@@ -104,7 +105,7 @@ fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
             arrivals(round);
             resume(agent);
             let end = Instant::now() + MAX_WAIT / 20;
-            while receiver.recv(&mut [0]).is_err() && Instant::now() < end {}
+            while receiver.receive(&mut [0]).is_err() && Instant::now() < end {}
             pause(agent);
         }
         arrivals(round);
@@ -126,7 +127,7 @@ fn stream(from: &Namespace, to: Ipv4Addr, at: &Namespace) -> Arc<AtomicU64> {
         while let Some(count) = shared.upgrade() {
             (0..20).for_each(|_| _ = sender.send_to(&[0; 1_000], (to, OPEN_PORT)));
             sleep(Duration::from_millis(10));
-            while receiver.recv(&mut [0]).is_ok() {
+            while receiver.receive(&mut [0]).is_ok() {
                 count.fetch_add(1, Relaxed);
             }
         }

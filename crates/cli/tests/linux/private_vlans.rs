@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::json;
 
 use crate::{
@@ -52,10 +53,10 @@ fn a_port_reaches_only_promiscuous_ports_and_its_own_community() {
         socket.send_to(text.as_bytes(), (Ipv4Addr::BROADCAST, 9)).unwrap();
     }
     inbox.set_read_timeout(Some(crate::PATIENCE)).unwrap();
-    assert_eq!(inbox.recv(&mut [0; 9]).unwrap(), "own".len());
+    assert_eq!(inbox.receive(&mut [0; 9]).unwrap(), "own".len());
     // The sender's host leaves that receiver out, so nobody counts a drop.
     inbox.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
-    assert!(inbox.recv(&mut [0; 9]).is_err(), "the stranger's came late");
+    assert!(inbox.receive(&mut [0; 9]).is_err(), "the stranger's came late");
 
     let (call, _) = first.call(second.address(), &second);
     set(&cloud, "port", id(&second.port), json!({"pvlan_type": "isolated"}));

@@ -10,6 +10,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_sys::{tun, udp::Inbox};
+use meshgate_testkit::Receive;
 use meshgate_wire::{offload::VIRTIO_BYTES, packet::vlan};
 use serde_json::{Value, json};
 
@@ -173,21 +174,21 @@ fn guests_on_a_flat_network_talk_with_its_physical_machines_through_their_firewa
         sender.send_to(&[number], (BROADCAST, OPEN_PORT)).unwrap();
         for socket in &sockets {
             let mut got = [0];
-            assert_eq!(socket.recv(&mut got).map(|_| got).unwrap(), [number]);
+            assert_eq!(socket.receive(&mut got).map(|_| got).unwrap(), [number]);
         }
     }
     for sender in &sockets {
         sender.send_to(&[0; 4000], (BROADCAST, OPEN_PORT)).unwrap();
-        sockets.iter().for_each(|it| assert_eq!(it.recv(&mut [0; 5000]).unwrap(), 4000));
+        sockets.iter().for_each(|it| assert_eq!(it.receive(&mut [0; 5000]).unwrap(), 4000));
     }
-    assert!(closed.set_nonblocking(true).and_then(|()| closed.recv(&mut [0])).is_err());
+    assert!(closed.set_nonblocking(true).and_then(|()| closed.receive(&mut [0])).is_err());
 
     guest.run(&format!("ip address add 192.0.2.200 dev {}", guest.device()));
     guest.inside(|| {
         UdpSocket::bind("192.0.2.200:0").unwrap().send_to(b"forged", (ROUTER, OPEN_PORT)).unwrap()
     });
     sockets[1].send_to(b"own", (ROUTER, OPEN_PORT)).unwrap();
-    assert_eq!(sockets[0].recv(&mut [0; 9]).unwrap(), 3);
+    assert_eq!(sockets[0].receive(&mut [0; 9]).unwrap(), 3);
 
     let trace = |words: String| {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_meshgate"));
@@ -341,7 +342,7 @@ fn a_remote_group_admits_its_members_broadcasts_once_and_nobody_who_poses_as_one
         sender.send_to(&data, (BROADCAST, OPEN_PORT)).unwrap();
         for socket in &sockets {
             let mut got = [0; 5000];
-            let length = socket.recv(&mut got).unwrap();
+            let length = socket.receive(&mut got).unwrap();
             assert_eq!(got[..length], data);
         }
     }
@@ -499,7 +500,7 @@ fn a_dhcp_request_reaches_no_server_on_a_host_that_has_no_address_on_that_networ
     server.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
     let reaches_host = || {
         tap.broadcast(mac.0, &[&[8, 0], &request[..]].concat());
-        std::iter::from_fn(|| server.recv(&mut [0; 64]).ok()).count() > 0
+        std::iter::from_fn(|| server.receive(&mut [0; 64]).ok()).count() > 0
     };
     assert!(!reaches_host());
     fleet.run(&format!("ip address add 192.0.2.250/24 dev {}", HOSTS[0]));
@@ -522,10 +523,10 @@ fn a_flat_network_reaches_no_socket_of_a_host() {
             for to in [port, OPEN_PORT] {
                 machine.send_to(&sent, (Ipv4Addr::BROADCAST, to)).unwrap();
             }
-            std::iter::from_fn(|| in_guest.recv(&mut got).ok().map(|_| got)).any(|it| it == sent)
+            std::iter::from_fn(|| in_guest.receive(&mut got).ok().map(|_| got)).any(|it| it == sent)
         });
         in_host.send_to(b"own", (Ipv4Addr::LOCALHOST, port)).unwrap();
-        in_host.recv(&mut [0; 64]).unwrap() != b"own".len()
+        in_host.receive(&mut [0; 64]).unwrap() != b"own".len()
     };
     assert!(!reaches_host());
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
 use crate::{
@@ -95,7 +96,7 @@ fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_
     while received < 2_500 {
         senders.iter().cycle().take(9).for_each(|it| _ = it.send_to(&[0], (SERVER, OPEN_PORT)));
         std::thread::sleep(Duration::from_millis(2));
-        received += std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count();
+        received += std::iter::from_fn(|| receiver.receive(&mut [0]).ok()).count();
         assert!(began.elapsed() < crate::PATIENCE, "only {received} have come");
     }
     // With the whole limit for each host it would take 0.8 s.
@@ -163,7 +164,7 @@ fn a_packet_rate_limit_drops_what_its_queue_has_no_room_for() {
     let (began, mut received) = (Instant::now(), 0);
     eventually("some have passed, and some were dropped", || {
         (0..200).for_each(|_| _ = sender.send_to(&[0], (far.address(), OPEN_PORT)));
-        received += std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count() as u128;
+        received += std::iter::from_fn(|| receiver.receive(&mut [0]).ok()).count() as u128;
         assert!(
             received <= began.elapsed().as_millis() + 20,
             "{received} in {:?}",

@@ -12,6 +12,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_model::Revision;
+use meshgate_testkit::Receive;
 use meshgate_wire::stream::RelayProbe;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -188,10 +189,10 @@ fn a_power_cut_of_the_site_brings_back_no_deleted_rule_or_port() {
             let (sender, receiver) = (from.inside(|| bind(0)), &receivers[to]);
             let port = receiver.local_addr().unwrap().port();
             receiver.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
-            while receiver.recv(&mut [0; 8]).is_ok() {}
+            while receiver.receive(&mut [0; 8]).is_ok() {}
             (0..10).any(|_| {
                 sender.send_to(b"hello", (server.address(), port)).unwrap();
-                receiver.recv(&mut [0; 8]).is_ok()
+                receiver.receive(&mut [0; 8]).is_ok()
             })
         })
     };
@@ -323,7 +324,7 @@ fn only_the_relays_themselves_can_confirm_config_without_the_store() {
     let (mut datagram, mut served_since) = ([0; 100], None);
     eventually("it has had two more heartbeats", || {
         for _ in 0..10 {
-            let Ok((length, from)) = forger.recv_from(&mut datagram) else { continue };
+            let Ok((length, from)) = forger.receive_from(&mut datagram) else { continue };
             let Some(probe) = RelayProbe::decode(&datagram[..length]) else { continue };
             let reply = RelayProbe { revision: Revision(1), stale_ms: 9_000, ..probe };
             forger.send_to(&reply.encode(), from).unwrap();
@@ -351,7 +352,7 @@ pub fn received<const N: usize>(
     for _ in 0..50 {
         caller.send_to(b"for the new owner", (address, OPEN_PORT)).unwrap();
         for (socket, count) in sockets.iter().zip(&mut counts) {
-            *count += usize::from(socket.recv(&mut [0; 32]).is_ok());
+            *count += usize::from(socket.receive(&mut [0; 32]).is_ok());
         }
     }
     counts
@@ -391,7 +392,7 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     cloud.kill("store-0");
     cloud.kill("relay-1");
     kill_process(relay, Signal::CONT).unwrap();
-    sockets.iter().for_each(|socket| while socket.recv(&mut [0; 32]).is_ok() {});
+    sockets.iter().for_each(|socket| while socket.receive(&mut [0; 32]).is_ok() {});
 
     // The border router prefers gateway-0 whenever that is running.
     for log in [Log::Lost, Log::Old(&old_log)] {

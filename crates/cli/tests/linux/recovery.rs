@@ -19,6 +19,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_sys::die_with_parent;
+use meshgate_testkit::Receive;
 use meshgate_wire::packet::{Ethernet, Ipv4Header, protocol};
 use serde_json::{Value, json};
 
@@ -46,7 +47,7 @@ impl Mirror {
         thread::spawn(move || {
             let (mut seen, mut name) = (BTreeMap::<_, BTreeSet<_>>::new(), [0; 8]);
             while let Some(socket) = weak.upgrade() {
-                if let Ok((_, from)) = socket.recv_from(&mut name) {
+                if let Ok((_, from)) = socket.receive_from(&mut name) {
                     let sources = seen.entry(name).or_default();
                     sources.insert(from);
                     drop(socket.send_to(json!(sources).to_string().as_bytes(), from));
@@ -76,7 +77,7 @@ impl Sender {
     fn is_answered(&mut self) -> bool {
         drop(self.socket.send_to(&self.name.to_be_bytes(), (SERVER, ECHO_PORT)));
         let (mut answer, mut is_answered) = ([0; 256], false);
-        while let Ok(length) = self.socket.recv(&mut answer) {
+        while let Ok(length) = self.socket.receive(&mut answer) {
             self.seen_as
                 .extend(serde_json::from_slice::<Vec<SocketAddr>>(&answer[..length]).unwrap());
             is_answered = true;

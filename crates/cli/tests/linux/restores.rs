@@ -4,6 +4,7 @@
 use std::{fs, io::Write, path::PathBuf, process::Command, thread::sleep, time::Duration};
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 use serde_json::{Value, json};
 
@@ -224,12 +225,12 @@ fn a_floating_ip_goes_on_through_a_restore_unless_that_takes_it_back_to_its_earl
 
     store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
     cloud.settle();
-    sockets.iter().for_each(|socket| while socket.recv(&mut [0; 32]).is_ok() {});
+    sockets.iter().for_each(|socket| while socket.receive(&mut [0; 32]).is_ok() {});
     // The gateway hears no other, and after a restart knows only what it has saved.
     cloud.kill("gateway-1");
     for _ in 0..2 {
         eventually("the other goes on", || received(&cloud, kept, &sockets)[0] > 0);
-        while sockets[0].recv(&mut [0; 32]).is_ok() {}
+        while sockets[0].receive(&mut [0; 32]).is_ok() {}
         assert_eq!(received(&cloud, moved, &sockets), [0; 3]);
         cloud.kill("gateway-0");
         cloud.restart("gateway-0");

@@ -6,6 +6,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
 use crate::{
@@ -90,7 +91,7 @@ fn projects_on_a_shared_network_keep_their_own_firewalls_and_floating_ips() {
         }
     }
     inbox.set_read_timeout(Some(crate::PATIENCE)).unwrap();
-    assert_eq!([(); 2].map(|()| inbox.recv(&mut [0; 9]).unwrap()), ["own".len(); 2]);
+    assert_eq!([(); 2].map(|()| inbox.receive(&mut [0; 9]).unwrap()), ["own".len(); 2]);
     // Its project's own network has the same range, and stays apart.
     let at_home = b.boot(&cloud, "10.1.0.200", "host-2");
     assert!(at_home.try_run(&format!("ping -c 1 -W 0.3 {}", b0.address())).is_err());

@@ -8,6 +8,7 @@ use std::{
 };
 
 use etherparse::{PacketBuilder, TcpHeader};
+use meshgate_testkit::uninterrupted;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::{
@@ -103,7 +104,8 @@ fn converse(client: Socket, to: SocketAddr, listener: &TcpListener, is_fast: boo
     thread::scope(|scope| {
         let server = scope.spawn(|| {
             SockRef::from(listener).set_read_timeout(Some(PATIENCE)).unwrap();
-            let (mut accepted, mut data) = (listener.accept().unwrap().0, [0; 30_000]);
+            let (mut accepted, mut data) =
+                (uninterrupted(|| listener.accept()).unwrap().0, [0; 30_000]);
             accepted.read_exact(&mut data).and_then(|()| accepted.write_all(&data)).unwrap();
             accepted
         });

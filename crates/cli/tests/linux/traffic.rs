@@ -6,6 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meshgate_testkit::Receive;
+
 use crate::{
     cloud::{BORDER, Cloud, SERVER},
     eventually,
@@ -77,9 +79,9 @@ fn echo_in_fragments(caller: &Namespace, address: Ipv4Addr, callee: &Namespace) 
     let (sent, mut buffer) = ([7; 6000], [0; 8000]);
     eventually("a large datagram is echoed", || {
         caller.send_to(&sent, (address, OPEN_PORT)).unwrap();
-        let Ok((length, from)) = callee.recv_from(&mut buffer) else { return false };
+        let Ok((length, from)) = callee.receive_from(&mut buffer) else { return false };
         callee.send_to(&buffer[..length], from).unwrap();
-        caller.recv(&mut buffer).is_ok_and(|length| buffer[..length] == sent)
+        caller.receive(&mut buffer).is_ok_and(|length| buffer[..length] == sent)
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{Read, Write},
+    io::Write,
     net::{TcpListener, TcpStream},
     process::Command,
     sync::{
@@ -15,7 +15,7 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_sys::tun::{self, Kind};
-use meshgate_testkit::expect_failure;
+use meshgate_testkit::{ReadSome, expect_failure};
 use meshgate_wire::{
     offload::{VIRTIO_BYTES, restore_tag},
     packet::vlan,
@@ -80,7 +80,7 @@ impl Nic {
 
     fn pump(&self, legs: &[File], buffer: &mut [u8]) {
         const CHECKSUM_FROM: usize = 6;
-        while let Ok(end) = (&self.tap).read(buffer) {
+        while let Ok(end) = (&self.tap).read_some(buffer) {
             let (virtio, frame) = buffer[..end].split_at_mut(VIRTIO_BYTES);
             let number = usize::from(vlan::number(frame));
             if number != 0 {
@@ -91,7 +91,7 @@ impl Nic {
                 .write(&[&virtio[..2], &[0; 2], &virtio[4..], vlan::pop(frame)].concat());
         }
         for (number, mut leg) in (0..).zip(legs) {
-            while let Ok(end) = leg.read(buffer) {
+            while let Ok(end) = leg.read_some(buffer) {
                 let mut read = buffer[..end].to_vec();
                 if number != 0 {
                     restore_tag(&buffer[..end], true, vlan::tag(number), &mut read);

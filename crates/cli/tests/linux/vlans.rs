@@ -1,13 +1,11 @@
 //! A tenant's own VLANs. The test holds each TAP as a hypervisor does, and so sees every byte of a frame.
 
-use std::{
-    fs::File,
-    io::{Read, Write},
-};
+use std::{fs::File, io::Write};
 
 use etherparse::PacketBuilder;
 use meshgate_client::Request;
 use meshgate_sys::tun::{self, Kind};
+use meshgate_testkit::ReadSome;
 use meshgate_wire::{
     offload::VIRTIO_BYTES,
     packet::{checksum::Sum, protocol},
@@ -82,8 +80,9 @@ impl Vm {
     /// The frames that have come since the last call.
     fn received(&self) -> Vec<Vec<u8>> {
         let mut buffer = [0; 1 << 16];
-        let next =
-            || (&self.tap).read(&mut buffer).ok().map(|end| buffer[VIRTIO_BYTES..end].to_vec());
+        let next = || {
+            (&self.tap).read_some(&mut buffer).ok().map(|end| buffer[VIRTIO_BYTES..end].to_vec())
+        };
         std::iter::from_fn(next).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::{Read, Write},
+    io::Write,
     net::{Shutdown, TcpStream},
     sync::{
         Arc,
@@ -12,6 +12,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::ReadSome;
 use serde_json::{Value, json};
 
 use crate::{
@@ -47,7 +48,7 @@ impl Stream {
         };
         let read = move || {
             let (pattern, mut bytes) = (pattern(), vec![0; CHUNK]);
-            while let length @ 1.. = reader.read(&mut bytes).unwrap() {
+            while let length @ 1.. = reader.read_some(&mut bytes).unwrap() {
                 let at = count.fetch_add(length, Relaxed);
                 assert!(bytes[..length] == pattern[at % PERIOD..][..length], "wrong bytes at {at}");
             }

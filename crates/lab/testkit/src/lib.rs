@@ -11,6 +11,7 @@
 //! | collect what they send | [`Outputs`] |
 //! | check the addresses of every frame that they send | [`Doors`] |
 //! | show that work does not grow with a tenant | [`assert_work_is_flat`], [`measure`], [`counted`] |
+//! | read from a socket that has a timeout | [`Receive`], [`ReadSome`], [`uninterrupted`] |
 //! | wait until a process is frozen | [`await_stop`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
 //! | show a bug that is still open | [`expect_failure`] |
@@ -29,6 +30,7 @@ mod known_bugs;
 mod outputs;
 mod packet;
 mod processes;
+mod reads;
 mod sessions;
 mod skips;
 mod work;
@@ -42,6 +44,7 @@ pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, as_ipv6, ethernet_frame, ipv6_for};
 pub use processes::{await_stop, children};
+pub use reads::{ReadSome, Receive, uninterrupted};
 pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};
 pub use work::{assert_work_grows_by_at_most, assert_work_is_flat, counted, measure};

@@ -16,6 +16,7 @@ use std::{
 use meshgate_model::ObjectRef;
 use meshgate_pki::{Authority, Secret};
 use meshgate_ring::{Board, GuestEnd};
+use meshgate_testkit::Receive;
 use meshgate_wire::{admin::Answer, vm};
 use tempfile::TempDir;
 
@@ -127,7 +128,7 @@ fn it_answers_operators_and_vms_and_counts_rubbish() {
     let (attach, mut echo) = (vm::tag(ObjectRef::default()), [0; vm::TAG_BYTES]);
     socket.send_to(b"rubbish", (&*site.address, 7002)).unwrap();
     socket.send_to(&attach, (&*site.address, 7002)).unwrap();
-    socket.recv(&mut echo).unwrap();
+    socket.receive(&mut echo).unwrap();
     assert_eq!(echo, attach);
 
     assert!(site.get("/metrics").contains("meshgate_agent_drops_total{reason=\"malformed\"} 1\n"));
@@ -167,7 +168,7 @@ fn rings_stand_in_for_an_address_until_either_side_ends() {
     socket.set_nonblocking(true).unwrap();
     wait_until("an echo by UDP", || {
         socket.send_to(&attach, (&*site.address, 7002)).unwrap();
-        socket.recv(&mut [0; vm::TAG_BYTES]).is_ok()
+        socket.receive(&mut [0; vm::TAG_BYTES]).is_ok()
     });
 }
 

@@ -17,6 +17,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
 use crate::{
@@ -63,7 +64,7 @@ impl Member {
         });
         thread::spawn(move || {
             let mut bytes = [0; 4_096];
-            while let Ok((length, from)) = socket.recv_from(&mut bytes) {
+            while let Ok((length, from)) = socket.receive_from(&mut bytes) {
                 _ = socket.send_to(format!("{name:length$}").as_bytes(), from);
             }
         });
@@ -149,7 +150,7 @@ fn ask(caller: &Namespace, address: IpAddr) -> BTreeSet<String> {
         socket.connect((address, LISTENER_PORT)).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         eventually("a member answers", || {
-            socket.send(&bytes).is_ok() && socket.recv(&mut bytes).is_ok_and(|it| it == 3_000)
+            socket.send(&bytes).is_ok() && socket.receive(&mut bytes).is_ok_and(|it| it == 3_000)
         });
         String::from_utf8_lossy(&bytes).trim().to_owned()
     };

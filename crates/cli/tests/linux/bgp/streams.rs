@@ -10,6 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meshgate_testkit::Receive;
+
 use crate::{eventually, namespace::Namespace, tenant::OPEN_PORT};
 
 /// So many that the border router's hash gives some to every gateway.
@@ -23,7 +25,7 @@ pub fn echo(machine: &Namespace, address: IpAddr) {
     rustix::net::sockopt::set_socket_recv_buffer_size_force(&socket, 8 << 20).unwrap();
     thread::spawn(move || {
         let mut bytes = [0; 8];
-        while let Ok((length, from)) = socket.recv_from(&mut bytes) {
+        while let Ok((length, from)) = socket.receive_from(&mut bytes) {
             _ = socket.send_to(&bytes[..length], from);
         }
     });
@@ -51,7 +53,7 @@ impl Streams {
             socket.connect(SocketAddr::new(to, OPEN_PORT)).unwrap();
             socket.set_nonblocking(true).unwrap();
             eventually(&format!("{to} answers"), || {
-                socket.send(b"?").and(socket.recv(&mut [0; 8])).is_ok()
+                socket.send(b"?").and(socket.receive(&mut [0; 8])).is_ok()
             });
             socket
         };
@@ -73,7 +75,7 @@ impl Streams {
                 }
                 sleep(due.saturating_duration_since(Instant::now()).max(gap / 10));
                 for (socket, count) in sockets.iter().zip(&mut echoes) {
-                    while let Ok(length) = socket.recv(&mut [0; 8]) {
+                    while let Ok(length) = socket.receive(&mut [0; 8]) {
                         *count += u32::from(length > 1);
                     }
                 }
