@@ -288,6 +288,11 @@ pub trait Claims {
         false
     }
 
+    /// Whether a host may serve any port that a restore has erased, be that known or forgotten.
+    fn has_erased_ports(&self) -> bool {
+        false
+    }
+
     /// Gives up a range of a shared subnet pool.
     fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet);
 

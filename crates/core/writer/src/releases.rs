@@ -183,10 +183,13 @@ impl View {
     pub(crate) fn set_release(&mut self, key: ReleaseKey, release: Option<Release>) {
         let bytes = self.release_bytes.remove(&key.project).unwrap_or_default()
             + release.as_ref().map_or(0, Release::bytes);
+        let is_erased = key.erased_by != Default::default();
+        self.erased_releases += usize::from(is_erased && release.is_some());
         let old = match release {
             Some(release) => self.releases.insert(key, release),
             None => self.releases.remove(&key),
         };
+        self.erased_releases -= usize::from(is_erased && old.is_some());
         let bytes = bytes.saturating_sub(old.as_ref().map_or(0, Release::bytes));
         self.release_bytes.extend((bytes > 0).then_some((key.project, bytes)));
     }

@@ -401,6 +401,10 @@ impl Claims for Addresses<'_> {
         self.context.view.restore_awaits.is_some()
     }
 
+    fn has_erased_ports(&self) -> bool {
+        self.has_forgotten_ports() || self.context.view.erased_releases > 0
+    }
+
     fn withheld(&self, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
         let (view, tenant) = (self.context.view, self.tenant);
         let (held, network) = match what {

@@ -643,6 +643,105 @@ fn a_restored_floating_ip_gets_no_vm_while_a_host_delivers_it_to_another_project
     }
 }
 
+/// The backup is taken, and blue's `path` deleted. Red's VM on `host-0` then gets its public address.
+fn back_up_and_lose(rig: &mut Rig, path: &str, changes: Value, address: &Value) -> Store {
+    let backup = rig.store.clone();
+    let method = if changes.is_null() { "DELETE" } else { "PUT" };
+    assert!(run(rig, write("blue", method, path, changes, None)).0 < 300);
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    let (_, former) = run(rig, port("red", &rig.public.clone(), Some(address)));
+    assert_eq!(run(rig, bind(&former, "host-0")).0, 200);
+    backup
+}
+
+fn bind(port: &Value, host: &str) -> Write {
+    put("port", port, json!({"binding:host_id": host}))
+}
+
+/// Blue's network, its subnet, and a router that has a gateway.
+fn blues_network(rig: &mut Rig, cidr: &str) -> (String, Value, Value) {
+    let network = rig.create("blue", "network", json!({}));
+    let subnet = json!({"network_id": network, "cidr": cidr, "ip_version": 4});
+    let subnet = json!({"subnet_id": rig.create("blue", "subnet", subnet)});
+    let router = json!({"external_gateway_info": {"network_id": rig.public}});
+    (network, subnet, run(rig, post("blue", "router", router)).1)
+}
+
+fn attach(router: &Value, end: &Value) -> Write {
+    let path = format!("routers/{}/add_router_interface", router["id"].as_str().unwrap());
+    write("admin", "PUT", &path, end.clone(), None)
+}
+
+#[test]
+fn no_vm_may_announce_the_way_to_a_restored_floating_ip_that_leads_to_another_project() {
+    let pairs = |it| json!({"allowed_address_pairs": [{"ip_address": it}]});
+    let insecure = json!({"port_security_enabled": false, "security_groups": [],
+        "allowed_address_pairs": []});
+    for leave in [pairs("10.0.0.100"), pairs("10.0.0.96/28"), pairs("0.0.0.0/0"), insecure] {
+        for is_store_lost in [false, true] {
+            let rig = &mut start();
+            let (network, subnet, router) = &blues_network(rig, "10.0.0.0/24");
+            assert_eq!(run(rig, attach(router, subnet)).0, 200);
+            let [vip, idle] = ["10.0.0.100", "10.0.0.50"]
+                .map(|it| run(rig, port("blue", network, Some(&json!(it)))).1);
+            assert_eq!(run(rig, put("port", &idle, leave.clone())).0, 200);
+            let (running, _) = vm(rig, "blue", network);
+            let floating = json!({"floating_network_id": rig.public, "port_id": vip["id"]});
+            let (_, floating) = run(rig, post("blue", "floatingip", floating));
+            let path = format!("floatingips/{}", floating["id"].as_str().unwrap());
+            let backup =
+                back_up_and_lose(rig, &path, Value::Null, &floating["floating_ip_address"]);
+            if is_store_lost {
+                lose_store(rig, backup);
+            } else {
+                begin_restore(rig, &backup);
+                let elsewhere = put("port", &running, pairs("10.0.0.128/25"));
+                assert_eq!(run_beside_absent_host(rig, elsewhere).0, 200);
+            }
+            let requests = || [put("port", &running, leave.clone()), bind(&idle, "host-1")];
+            assert_eq!(requests().map(|it| run_beside_absent_host(rig, it).0), [409; 2], "{leave}");
+            assert_eq!(run(rig, bind(&running, "host-1")).0, 200);
+            hear(rig, &BOTH);
+            assert_eq!(requests().map(|it| run(rig, it).0), [200; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_restored_router_gets_no_new_vm_while_a_host_delivers_its_address_to_another_project() {
+    let rig = &mut start();
+    let (network, subnet, router) = &blues_network(rig, "10.0.0.0/24");
+    let (_, second, _) = &blues_network(rig, "10.0.1.0/24");
+    assert_eq!(run(rig, attach(router, subnet)).0, 200);
+    let (_, idle) = run(rig, port("blue", network, Some(&json!("10.0.0.50"))));
+    let path = format!("routers/{}", router["id"].as_str().unwrap());
+    let address = &router["external_gateway_info"]["external_fixed_ips"][0]["ip_address"];
+    let unset = json!({"router": {"external_gateway_info": {}}});
+    let backup = back_up_and_lose(rig, &path, unset, address);
+    begin_restore(rig, &backup);
+    let requests = || [bind(&idle, "host-1"), attach(router, second)];
+    assert_eq!(requests().map(|it| run_beside_absent_host(rig, it).0), [409; 2]);
+    hear(rig, &BOTH);
+    assert_eq!(requests().map(|it| run(rig, it).0), [200; 2]);
+}
+
+#[test]
+fn a_restored_address_serves_no_pair_or_router_while_a_host_delivers_it_to_another_project() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.2"));
+    let [vip, idle] =
+        [&address, &json!("10.0.0.50")].map(|it| run(rig, port("admin", network, Some(it))).1);
+    assert_eq!(run(rig, pair(&idle, &address)).0, 200);
+    let (router, backup) = (run(rig, post("admin", "router", json!({}))).1, rig.store.clone());
+    [&vip, &idle].into_iter().for_each(|it| delete(rig, "port", it));
+    assert_eq!(vm(rig, "green", network).1, address);
+    restore(rig, &backup);
+    let requests = || [bind(&idle, "host-1"), attach(&router, &json!({"port_id": vip["id"]}))];
+    assert_eq!(requests().map(|it| run_beside_absent_host(rig, it).0), [409; 2]);
+    hear(rig, &BOTH);
+    assert_eq!(requests().map(|it| run(rig, it).0), [200; 2]);
+}
+
 #[test]
 fn a_wiped_store_waits_for_no_host_to_move_a_vm_or_to_fill_a_new_network() {
     let rig = &mut start();

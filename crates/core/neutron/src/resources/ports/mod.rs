@@ -6,7 +6,8 @@ mod dhcp;
 mod external;
 mod guests;
 mod placement;
-pub mod reserved;
+mod reserved;
+pub mod restored;
 pub mod security;
 pub mod subports;
 
@@ -175,6 +176,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     security::assign(edit, &mut port, call)?;
     guests::check(edit, edit.get(id), &port, call)?;
     reserved::check(edit, id, &port, call.caller)?;
+    restored::check_announcements(edit, id, &port)?;
     security::check(&port, fields)?;
     super::private_vlans::assign_port(edit, id, &mut port, fields)?;
     external::settle(edit, id, &mut port, call)?;

@@ -110,7 +110,7 @@ pub(super) fn require_placeable(
     name: &str,
     host: meshgate_model::HostId,
 ) -> Result<()> {
-    super::reserved::check_first_binding(edit, port)?;
+    super::restored::check_first_binding(edit, port)?;
     crate::resources::provider::require_on_host(edit, port.object.network, name, host)
 }
 

@@ -5,14 +5,14 @@ use std::net::IpAddr;
 use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 
 use crate::{
-    Caller, Edit, Error, Guard, Reusable, Tenant, Withheld,
+    Caller, Edit, Error, Reusable, Withheld,
     http::Result,
-    resources::{floating_ips, public},
-    state::{FloatingIp, Key, Network, Port, PortForwarding, Subnet, lbaas::Balancer},
+    resources::public,
+    state::{Key, Network, Port, Subnet},
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
-fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
+pub(super) fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
     Some(&edit.get::<Subnet>(ip.subnet).filter(|_| !public::is_external(edit, ip.subnet))?.object)
 }
 
@@ -54,7 +54,7 @@ pub(super) fn may_draw_mac(edit: &Edit<'_>, network: Id, mac: Mac) -> bool {
 
 /// `Some` while a host may serve ports that a lost store has forgotten, and one may have had these addresses. Any
 /// network that is older than this epoch may have been shared since the backup.
-fn forgotten(edit: &Edit<'_>, port: &meshgate_model::Port) -> Option<Withheld> {
+pub(super) fn forgotten(edit: &Edit<'_>, port: &meshgate_model::Port) -> Option<Withheld> {
     if !edit.claims.has_forgotten_ports() {
         return None;
     }
@@ -97,52 +97,17 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     fixed.chain(paired).try_for_each(|(address, why)| refuse(address, why, caller))
 }
 
-fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
+pub(super) fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
     let Some(why) = why else { return Ok(()) };
     let message = format!("IP address {address} is still in use. {}", why.explain(caller));
     Err(Error::conflict("IpAddressInUse", message))
 }
 
 /// `Some` while a host may deliver it to another project. A quarantine alone does not count.
-fn delivered(edit: &Edit<'_>, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
+pub(super) fn delivered(
+    edit: &Edit<'_>,
+    what: Reusable<'_>,
+    project: TenantId,
+) -> Option<Withheld> {
     edit.claims.withheld(what, project).filter(|it| matches!(it, Withheld::ByHost(_)))
-}
-
-/// A restore can bring back a floating IP without a VM, which another project's port has had since. It gets none meanwhile.
-pub fn check_first_use(edit: &Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
-    let floating: FloatingIp = edit.copy(id)?;
-    let is_served = |tenant: &Tenant, port: Id| {
-        tenant.get(port).is_some_and(|it: &Port| it.object.binding.is_some())
-            || tenant.naming::<Balancer>(port).next().is_some()
-    };
-    let target = floating_ips::leads_to(edit.others(Guard::Refresh), edit, id);
-    if target.is_some_and(|(holder, to)| is_served(&holder, to.port))
-        || edit.naming::<PortForwarding>(id).any(|it| is_served(edit, it.1.port))
-    {
-        return Ok(());
-    }
-    let address = floating.public.address.into();
-    let why = delivered(edit, Reusable::Public(address), edit.id());
-    refuse(address, why.or_else(|| edit.claims.awaits_restore()), caller)
-}
-
-/// A restore can bring back a port whose address another project has had since. It gets no new VM or load balancer meanwhile.
-pub fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
-    let meshgate_model::Port { network, mac, fixed_ips, binding, .. } = &port.object;
-    let project = port.object.project().guest().unwrap_or(edit.id());
-    let addresses = fixed_ips.iter().map(|it| Reusable::Private(*network, it.address));
-    let vias = port
-        .object
-        .detail
-        .iter()
-        .flat_map(|it| it.floating.iter().chain(it.forwards.iter().map(|it| &it.via)));
-    let public = vias.map(|it| Reusable::Public(it.public));
-    let mut held = addresses.chain(public).chain([Reusable::Mac(*network, *mac)]);
-    let is_withheld = |it| delivered(edit, it, project).is_some();
-    if binding.is_none() && (held.any(is_withheld) || forgotten(edit, &port.object).is_some()) {
-        let message = "The cloud was restored, and a host may still deliver this port's address to \
-                       another project. Try again once that host has caught up, or is retired.";
-        return Err(Error::conflict("IpAddressInUse", message));
-    }
-    Ok(())
 }
