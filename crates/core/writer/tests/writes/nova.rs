@@ -801,14 +801,3 @@ fn a_404_makes_no_deletion_obsolete_while_its_server_runs() {
         assert_eq!(vm.answer(Some(404)), [(EventName::Deleted, delivery)]);
     }
 }
-
-#[test]
-fn a_404_makes_no_deletion_of_a_running_servers_only_port_obsolete() {
-    let mut vm = Vm::running();
-    vm.rig.call("a", "DELETE", &vm.path, Value::Null);
-    let answered = vm.answer(Some(404));
-    assert!(answered.iter().any(|it| it.0 == EventName::Deleted));
-    meshgate_testkit::expect_failure("an-event-is-lost-while-nova-hides-servers", || {
-        assert!(answered.contains(&(EventName::Deleted, Delivery::Refused)))
-    });
-}

@@ -1,8 +1,15 @@
 //! Saved events reach Nova although whole requests fail.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use axum::{Json, Router, http::StatusCode, routing::post};
+use axum::{
+    Json, Router,
+    http::StatusCode,
+    routing::{get, post},
+};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -12,11 +19,28 @@ use crate::site::*;
 
 const NO_ANSWER: u16 = 0;
 
-/// The store has an event for each of the servers 0 to 5, and Nova must hear of the last five.
-/// `status` is given each request's number, and whether it names server 0.
-async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
+/// The store has an event for each of the servers 0 to 5, before an API server starts that has this Nova.
+async fn send_six_deletions(nova: Router) -> impl Sized {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, nova).into_future());
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let network = api.create("a", "network", json!({})).await;
+    for server in (0..6).map(Uuid::from_u128) {
+        let port =
+            json!({"network_id": network, "device_id": server, "device_owner": "compute:nova"});
+        let path = format!("/v2.0/ports/{}", api.create("a", "port", port).await);
+        assert_eq!(send(api.request("a", reqwest::Method::DELETE, &path)).await.status, 204);
+    }
+    let sender =
+        site.server(&["--nova-url", &url, "--nova-auth", &site.file("nova", "token = 'x'")]).await;
+    (sender, api, site)
+}
+
+/// Nova must hear of the last five servers.
+/// `status` is given each request's number, and whether it names server 0.
+async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
     let seen = Arc::new(Mutex::new((0, BTreeSet::new())));
     let nova = seen.clone();
     let events = post(async move |Json(body): Json<Value>| {
@@ -35,21 +59,8 @@ async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
         }
         StatusCode::from_u16(status).unwrap()
     });
-    tokio::spawn(
-        axum::serve(listener, Router::new().route("/os-server-external-events", events))
-            .into_future(),
-    );
-    let site = Site::new().await;
-    let api = site.server(&[]).await;
-    let network = api.create("a", "network", json!({})).await;
-    for server in (0..6).map(Uuid::from_u128) {
-        let port =
-            json!({"network_id": network, "device_id": server, "device_owner": "compute:nova"});
-        let path = format!("/v2.0/ports/{}", api.create("a", "port", port).await);
-        assert_eq!(send(api.request("a", reqwest::Method::DELETE, &path)).await.status, 204);
-    }
-    let _sender =
-        site.server(&["--nova-url", &url, "--nova-auth", &site.file("nova", "token = 'x'")]).await;
+    let routes = Router::new().route("/os-server-external-events", events);
+    let _running = send_six_deletions(routes).await;
     until(async || (1..6).all(|it| seen.lock().1.contains(&it))).await;
 }
 
@@ -71,4 +82,23 @@ async fn a_server_whose_requests_hang_holds_back_no_others_event() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_whose_requests_a_proxy_gives_up_holds_back_no_others_event() {
     five_servers_get_their_event(|_, is_hit| if is_hit { 504 } else { 200 }).await;
+}
+
+/// No host reports these servers' ports. Nova says 404 of each, because the account lacks a role.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_404_makes_no_deletion_obsolete_while_nova_hides_servers_from_the_account() {
+    let tries = Arc::new(Mutex::new(BTreeMap::<String, usize>::new()));
+    let seen = tries.clone();
+    let events = post(async move |Json(mut body): Json<Value>| {
+        for event in body["events"].as_array_mut().unwrap() {
+            *seen.lock().entry(event["server_uuid"].to_string()).or_default() += 1;
+            event["code"] = 404.into();
+        }
+        (StatusCode::MULTI_STATUS, Json(body))
+    });
+    let routes = Router::new()
+        .route("/os-server-external-events", events)
+        .route("/os-aggregates", get(async || StatusCode::FORBIDDEN));
+    let _running = send_six_deletions(routes).await;
+    until(async || tries.lock().values().filter(|&&it| it >= 3).count() == 6).await;
 }
