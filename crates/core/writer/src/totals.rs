@@ -60,17 +60,40 @@ impl Counts {
     }
 }
 
+/// What a host of release 0.3.0 has counted for a listener. It does not name that meter.
+pub fn unnamed_meter(host: HostId, listener: ObjectRef, totals: Traffic) -> Option<ListenerMeter> {
+    let meter = ListenerMeter { id: unnamed_id(host), listener: listener.uuid(), totals };
+    (Counts::of(totals) != Counts::default()).then_some(meter)
+}
+
+fn unnamed_id(host: HostId) -> u64 {
+    !host.0
+}
+
 impl Totals {
     /// `before` is what was saved before the host was asked. Any other meter of its that is in there has ended.
+    /// But a meter keeps its counts when it gains or loses its name, so without one only a fall shows its end.
     fn note(&mut self, before: &Self, host: HostId, meter: &ListenerMeter) {
-        let has_ended = |id: &u64, (on, _): &mut (HostId, Counts)| {
-            *on == host && *id != meter.id && before.meters.contains_key(id)
-        };
-        for (_, (_, counts)) in self.meters.extract_if(.., has_ended) {
-            self.ended = self.ended.with(counts, u64::saturating_add);
-        }
-        let known = self.meters.get(&meter.id).map(|it| it.1).unwrap_or_default();
-        self.meters.insert(meter.id, (host, known.with(Counts::of(meter.totals), u64::max)));
+        let read = Counts::of(meter.totals);
+        let mut highest = read;
+        self.meters.retain(|id, &mut (on, counts)| {
+            let is_unnamed = [*id, meter.id].contains(&unnamed_id(host));
+            let has_ended = before.meters.get(id).is_some_and(|&(_, then)| match is_unnamed {
+                true => then.with(read, u64::max) != read,
+                false => *id != meter.id,
+            });
+            if on != host {
+                return true;
+            } else if has_ended {
+                self.ended = self.ended.with(counts, u64::saturating_add);
+            } else if is_unnamed || *id == meter.id {
+                highest = highest.with(counts, u64::max);
+            } else {
+                return true;
+            }
+            false
+        });
+        self.meters.insert(meter.id, (host, highest));
     }
 
     fn sum(&self) -> Traffic {
@@ -82,16 +105,6 @@ impl View {
     /// The hosts that have counted for a listener, whether or not they still have its project.
     pub fn hosts_with_totals(&self, listener: ObjectRef) -> impl Iterator<Item = HostId> {
         self.totals.get(&listener).into_iter().flat_map(|it| it.meters.values().map(|it| it.0))
-    }
-
-    /// What a host's `sum` for these listeners has beyond its saved meters. It may have been rolled back to a
-    /// release that names none.
-    pub fn unsaved_of(&self, host: HostId, listeners: &[ObjectRef], sum: Traffic) -> Traffic {
-        let meters =
-            listeners.iter().filter_map(|it| self.totals.get(it)).flat_map(|it| it.meters.values());
-        let own = meters.filter(|it| it.0 == host);
-        let rest = own.fold(Counts::of(sum), |rest, it| rest.with(it.1, u64::saturating_sub));
-        Traffic { active_connections: sum.active_connections, ..rest.traffic() }
     }
 
     /// The totals `of` a listener or a load balancer that has these `listeners`, and what must be saved before they are shown. The hosts were asked after the view

@@ -2,6 +2,7 @@
 
 use meshgate_model::{HostId, Outcome, Transaction};
 use meshgate_wire::admin::{ListenerMeter, Traffic};
+use meshgate_writer::unnamed_meter;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -56,4 +57,36 @@ fn a_balancer_keeps_the_totals_of_its_deleted_listeners() {
     }
     delete(rig, &format!("loadbalancers/{balancer}"));
     assert_eq!(sweep(rig), 0);
+}
+
+#[test]
+fn a_meter_counts_once_whether_or_not_its_host_names_it() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.confirm(&GATEWAYS);
+    let (network, _) = rig.routed_network("red");
+    let balancer = make(rig, "loadbalancer", json!({"vip_network_id": network}));
+    let fields = json!({"loadbalancer_id": balancer, "protocol": "TCP", "protocol_port": 80});
+    let listener = make(rig, "listener", fields);
+    let steps = [
+        ("on 0.3.0", None, 10, 10),
+        ("later", None, 12, 12),
+        ("rebooted", None, 5, 17),
+        ("upgraded", Some(7), 6, 18),
+        ("rolled back", None, 8, 20),
+        ("upgraded by a reboot", Some(8), 1, 21),
+        ("rebooted again", Some(9), 30, 51),
+    ];
+    for (step, id, total_connections, expected) in steps {
+        rig.feed(0);
+        let view = rig.servers[0].cache.view();
+        let of = view.locate(listener).unwrap();
+        let totals = Traffic { total_connections, ..Traffic::default() };
+        let meter = unnamed_meter(HostId(1), of, totals).unwrap();
+        let reading = (HostId(1), ListenerMeter { id: id.unwrap_or(meter.id), ..meter });
+        let (sum, save) = view.add_up(view, (of, &[of]), &[reading]).unwrap();
+        assert_eq!(sum.total_connections, expected, "{step}");
+        assert!(matches!(rig.store.commit(&save), Outcome::Saved(_)));
+    }
+    delete(rig, &format!("listeners/{listener}"));
+    assert_eq!(read(rig, balancer, &[]).0, 51);
 }

@@ -1,11 +1,11 @@
 //! A load balancer's statistics. The API asks the project's hosts, and adds their answers to the saved totals.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem::take, time::Duration};
 
 use meshgate_model::{HostId, ObjectRef, Outcome};
 use meshgate_neutron::{Caller, Error, Response};
 use meshgate_wire::admin::{Answer, ListenerMeter, Query, Traffic};
-use meshgate_writer::View;
+use meshgate_writer::{View, unnamed_meter};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -30,8 +30,8 @@ struct Sources {
 #[derive(Default)]
 struct Survey {
     readings: Vec<(HostId, ListenerMeter)>,
-    /// The active connections, and the totals of hosts that name no meters.
-    unsaved: Traffic,
+    /// How many connections are open.
+    active: u64,
 }
 
 /// Replaces those sources by their sum.
@@ -45,9 +45,9 @@ pub async fn gather(server: &Server, caller: &Caller, read: Response) -> Result<
             let before = server.engine.current().await?;
             let of = before.locate(of).ok_or_else(Error::no_such_path)?;
             let listeners = Vec::from_iter(listeners.iter().filter_map(|&it| before.locate(it)));
-            let Survey { readings, unsaved } = survey(server, &before, &hosts, &listeners).await?;
+            let Survey { readings, active } = survey(server, &before, &hosts, &listeners).await?;
             if let Some(totals) = save(server, &before, (of, &listeners), &readings).await? {
-                return Ok::<_, Error>(totals.plus(unsaved));
+                return Ok::<_, Error>(Traffic { active_connections: active, ..totals });
             }
         }
     };
@@ -69,18 +69,24 @@ async fn survey(
     let former = listeners.iter().flat_map(|&it| view.hosts_with_totals(it));
     let hosts =
         BTreeSet::from_iter(former.filter(|&it| view.is_present(it)).chain(own.iter().copied()));
-    let query = Query::Traffic { listeners: listeners.iter().map(|it| it.uuid()).collect() };
-    let (mut found, mut is_heard) = (Survey::default(), own.is_empty());
-    for (host, answer) in server.links.survey(hosts.into_iter().collect(), &query).await {
+    let query =
+        |of: &[ObjectRef]| Query::Traffic { listeners: of.iter().map(|it| it.uuid()).collect() };
+    let (mut found, mut is_heard, mut older) = (Survey::default(), own.is_empty(), Vec::new());
+    for (host, answer) in server.links.survey(hosts.into_iter().collect(), &query(listeners)).await
+    {
         let Some(Answer::Traffic { sum, meters }) = answer else { continue };
-        let active = Traffic { active_connections: sum.active_connections, ..Traffic::default() };
-        found.unsaved = found.unsaved.plus(if meters.is_some() {
-            active
-        } else {
-            view.unsaved_of(host, listeners, sum)
-        });
+        found.active = found.active.saturating_add(sum.active_connections);
+        older.extend((meters.is_none() && sum != Traffic::default()).then_some(host));
         found.readings.extend(meters.into_iter().flatten().map(|it| (host, it)));
         is_heard = true;
+    }
+    // Release 0.3.0 gives only the sum of the listeners that it is asked about.
+    for &listener in listeners {
+        for (host, answer) in server.links.survey(take(&mut older), &query(&[listener])).await {
+            let Some(Answer::Traffic { sum, .. }) = answer else { continue };
+            found.readings.extend(unnamed_meter(host, listener, sum).map(|it| (host, it)));
+            older.push(host);
+        }
     }
     is_heard.then_some(found).ok_or_else(no_answer)
 }
