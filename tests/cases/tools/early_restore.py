@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """The new programs are installed, and h1's agent has started them before its turn. The operator then restores a backup.
 
-A VM then boots on h1, on a flat network. In the control nothing is restored. MG_LAST has the programs of 0.3.0.
+A VM then boots on h1, on a flat network.
+Cases: restore, and new-epoch in its place. In the control nothing is restored. MG_LAST has the programs of 0.3.0.
 """
 
 import os
+import sys
 
 import tools
 from tools import CONTROL, Lab, require, send, wait_for
@@ -20,7 +22,7 @@ def case():
     cloud.bin = cloud.nodes["h1"].bin = f"{cloud.project}/bin"
     lab.restart("h1")
     if not CONTROL:
-        lab.restore()
+        lab.restore() if sys.argv[1] == "restore" else lab.begin_epoch("new-epoch")
     cloud.command("wait")
     second = lab.vm("red", network, "h1")
     works = bool(wait_for(lambda: send(second, machine, 3), 30))

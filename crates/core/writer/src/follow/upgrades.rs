@@ -50,6 +50,11 @@ impl Upgrade {
         Self { to: format, ..Self::default() }
     }
 
+    /// Whether every agent has been seen on the newest format.
+    pub fn is_over(&self) -> bool {
+        self.to >= NEWEST && self.awaited.is_empty()
+    }
+
     fn format_of(&self, agent: HostId) -> Format {
         let is_later = self.last.is_some_and(|it| it < agent.serial());
         if is_later || self.awaited.binary_search(&agent).is_ok() { self.from } else { self.to }
