@@ -7,4 +7,5 @@
 - **Weighed:** keeping each deleted listener's key. A project could fill the store with those.
 - **Test:** `a_balancer_keeps_the_totals_of_its_deleted_listeners`, and the case CD4.
 - **Cost:** one key for each load balancer that has lost a listener.
-- **Left:** what a listener has carried since the last request for statistics is lost with it, as at a host's reboot.
+
+[CD4b](CD4b-unread-listener-took-its-traffic-along.md) was left over.

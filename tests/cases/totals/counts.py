@@ -68,4 +68,14 @@ def deleted_listener():
     return after < before, f"the balancer had {before} connections in all, and now has {after}"
 
 
-play(rolled_back, deleted_listener)
+def unread_listener():
+    """A listener is deleted before anybody has asked for its statistics. In the control somebody has."""
+    it = Served()
+    if rig.CONTROL:
+        it.read()
+    it.service.request("DELETE", f"listeners/{it.service.listener}")
+    shown = it.read()
+    return shown != CALLS, f"of {CALLS} connections, the balancer shows {shown}"
+
+
+play(rolled_back, deleted_listener, unread_listener)

@@ -100,6 +100,15 @@ impl Request {
         matches!(self.route, Route::Action(_, action, _) if action.class == Class::Statistics)
     }
 
+    /// For a listener's deletion, the request for its statistics. Nobody can ask for those afterwards.
+    pub fn last_statistics(&self) -> Option<Self> {
+        let Route::Item(item, None) = &self.route else { return None };
+        (self.is_delete() && item.collection.kind == Kind::Listener).then_some(())?;
+        let action = item.collection.actions.iter().find(|it| it.class == Class::Statistics)?;
+        let route = Route::Action(item.clone(), action, String::new());
+        Some(Self { method: Method::Get, ..Self::internal(self.caller.clone(), route) })
+    }
+
     /// Whether it is a DELETE.
     pub fn is_delete(&self) -> bool {
         self.method == Method::Delete
