@@ -265,7 +265,7 @@ fn balanced_datagrams_keep_their_member_through_several_faults() {
 #[test]
 fn an_answer_to_the_outside_leaves_from_the_address_that_was_called() {
     for seed in [6_000_024_004_694, 5_000_024_006_253] {
-        expect_to_fail(seed, "an-answer-leaves-by-source-nat");
+        run_into(&mut Coverage::default(), seed);
     }
 }
 

@@ -323,3 +323,25 @@ fn a_stream_that_has_waited_out_a_dead_gateway_goes_on_from_its_reported_port() 
     keep_sending(&mut world, vm);
     assert!(world.works(&stream) && !world.server_speaks(&silent));
 }
+
+/// Simulator seeds 6000024004694 and 5000024006253.
+#[test]
+fn a_late_table_that_lacks_a_resumed_call_from_the_outside_does_not_end_it() {
+    for keeps_address in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+        let call = world.connect(Party::Outside, "198.19.0.1:7000", UDP).unwrap();
+        world.hosts[0].kill();
+        world.move_to(vm, 1);
+        keep_sending(&mut world, vm);
+        assert_eq!(world.count("flows_recovered"), 1);
+        world.edit(|cloud| match keeps_address {
+            true => cloud.delete(Cloud::EGRESS),
+            false => cloud.detail(vm).floating.clear(),
+        });
+        world.restart(0, Disk::Empty);
+        world.wait(3_000);
+        assert_eq!(world.server_speaks(&call), keeps_address);
+    }
+}
