@@ -246,7 +246,7 @@ fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
 
 #[test]
 fn no_new_connection_gets_a_lost_ones_public_port_after_a_restore() {
-    expect_to_fail(7_000_024_000_087, "a-lost-connections-port-is-used-after-a-restore");
+    run_into(&mut Coverage::default(), 7_000_024_000_087);
 }
 
 #[test]

@@ -160,3 +160,54 @@ fn a_guest_that_has_booted_since_its_bare_device_recovers_only_its_own_datagrams
     assert!(world.works(&own));
     assert_eq!(world.count("flows_recovered"), 1);
 }
+
+/// The guest boots on host 1 and calls out, while host 0 hears nobody. The store then goes back to before that.
+fn run_elsewhere_and_restore(world: &mut World, vm: ObjectRef) -> Vec<Connection> {
+    let backup = world.cloud.clone();
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    world.wait(1_000);
+    let open = (0..40).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    restore(world, &backup);
+    open
+}
+
+fn takes_a_port_of(world: &mut World, vm: ObjectRef, lost: &[Connection]) -> bool {
+    world.send_rarp(vm);
+    world.wait(3_000);
+    let new = Vec::from_iter((0..40).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
+    new.iter().any(|new| lost.iter().any(|it| it.response.to == new.response.to))
+}
+
+/// Simulator seed 7000024000087.
+#[test]
+fn a_run_that_seemed_the_first_takes_no_port_of_one_that_a_restore_has_erased() {
+    let (mut world, vm) = unused_port();
+    let lost = run_elsewhere_and_restore(&mut world, vm);
+    world.revert(vm, 0);
+    world.send_rarp(vm);
+    world.hosts[1].kill();
+    world.network = Box::new(|_| (1, false));
+    world.cut(0, false);
+    assert!(!takes_a_port_of(&mut world, vm, &lost));
+}
+
+#[test]
+fn a_bare_device_that_comes_after_a_restore_takes_no_port_of_a_run_which_that_has_erased() {
+    let (mut world, vm) = unused_port();
+    world.plug_bare_device(vm, 0);
+    world.connect(vm, SERVER, UDP).unwrap();
+    let lost = run_elsewhere_and_restore(&mut world, vm);
+    world.hosts[1].kill();
+    world.network = Box::new(|_| (1, false));
+    world.cut(0, false);
+    world.wait(3_000);
+    world.plug_bare_device(vm, 0);
+    assert!(!takes_a_port_of(&mut world, vm, &lost));
+
+    let open = world.connect(vm, SERVER, TCP).unwrap();
+    world.plug_bare_device(vm, 0);
+    assert!(world.works(&open), "its table has a term from after the restore");
+}
