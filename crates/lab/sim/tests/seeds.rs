@@ -258,7 +258,7 @@ fn balanced_datagrams_keep_their_member_through_several_faults() {
         7_000_024_004_564,
         7_000_024_005_901,
     ] {
-        expect_to_fail(seed, "a-udp-flow-changes-members-after-several-faults");
+        run_into(&mut Coverage::default(), seed);
     }
 }
 

@@ -42,6 +42,16 @@ pub struct Holding {
     pub was_up: bool,
 }
 
+impl Holding {
+    /// Whether its last claim has dealt with one that a note dates to then.
+    ///
+    /// A note that stands for a client's flow is dated a lease early. That can hide a later claim only if the holder has been away,
+    /// since no other member could otherwise win within its lease.
+    fn is_later_than(self, noted_at: Time) -> bool {
+        noted_at + if self.was_up { Millis::ZERO } else { LEASE } < self.leased_at
+    }
+}
+
 /// Another member's latest answer, while that leaves a doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
@@ -138,8 +148,7 @@ impl Claim {
             if member != self.member && !self.named.contains_key(&member) {
                 self.formers.insert(member);
             }
-            // A holder's last claim has dealt with the earlier ones.
-            if member == self.member || self.holding.is_some_and(|it| at < it.leased_at) {
+            if member == self.member || self.holding.is_some_and(|it| it.is_later_than(at)) {
                 continue;
             }
             if !self.named.contains_key(&member) {

@@ -59,6 +59,12 @@ impl Returns {
                     _ if is_exact => Return { at, version: dated, serves, is_sure: true },
                     _ => Return { at, version, serves, is_sure: false },
                 };
+                // A restore may have erased a time in which it was away.
+                let restored = Version::new(version.epoch(), 0);
+                let new = match new.version < restored {
+                    true => Return { version: restored, is_sure: false, ..new },
+                    false => new,
+                };
                 self.members.insert(named(id), new);
                 continue;
             }

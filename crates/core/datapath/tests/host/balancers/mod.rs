@@ -5,6 +5,7 @@ mod claims;
 mod datagrams;
 mod draining;
 mod earlier_picks;
+mod former_members;
 mod fragments;
 mod late_flows;
 mod least_connections;

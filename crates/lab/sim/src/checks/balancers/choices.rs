@@ -294,13 +294,18 @@ impl Choices {
                     && !(config::is_monitored(state, first)
                         && self.may_have_been_out(vm, scenario, holder.last_at..now))
             });
-            // A deletion ends a flow only once the chooser or the member's host has it.
-            let is_deleted = was_holder
-                && version < holder.since
-                && states
-                    .first()
-                    .is_some_and(|it| config::serving(it, member, connection).is_none());
-            if is_deleted {
+            // A deletion, of a member or of its port, ends a flow only once the chooser or the member's host has it.
+            let port = history
+                .at(tenant, version)
+                .and_then(|it| config::serving(it, member, connection)?.port);
+            let lacks_it = |it: &State| {
+                config::serving(it, member, connection).is_none()
+                    || port.is_some_and(|port| it.port(port).is_none())
+            };
+            let is_deleted =
+                was_holder && version < holder.since && states.first().is_some_and(lacks_it);
+            // No guest can read one on a device that its own has left, so that reaches no second member.
+            if is_deleted || has_stayed && is_unread && member != holder.member {
                 return Ok(());
             } else if has_stayed {
                 require!(
