@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
 use meshgate_model::{HostId, ObjectRef, Version};
-use meshgate_neutron::{Tenant, state::Port};
+use meshgate_neutron::{
+    Tenant,
+    state::{Key, Kind, Network, Port},
+};
 use meshgate_wire::stream::Devices;
 use uuid::Uuid;
 
@@ -34,6 +37,8 @@ struct Plug {
     /// For a prepared binding, the port's revision. Nova edits the port while it waits, so it
     /// gets its event even if the TAP was there already.
     revision: u64,
+    /// A VM may start on a network that carries nothing. Its port turns `ACTIVE` only later.
+    is_network_up: bool,
 }
 
 /// Replaces any event that waits in this slot.
@@ -94,7 +99,7 @@ impl Plugs {
         restarted: &BTreeMap<(HostId, ObjectRef), Version>,
     ) -> Option<PlugChange> {
         let port = view.tenant(id.tenant).and_then(|tenant| tenant.get::<Port>(id.id));
-        let found = port.and_then(|port| self.find(id, port, slot));
+        let found = port.and_then(|port| self.find(view, id, port, slot));
         let prepared = port.and_then(|port| port.object.prepared).map(|it| it.generation);
         let old = match found {
             Some((plug, _)) => self.plugged.insert((id, slot), plug),
@@ -110,7 +115,11 @@ impl Plugs {
         };
         let event = match (old, found) {
             (None, None) => return None,
-            (Some(old), Some((plug, _))) if old == plug => return None,
+            (Some(old), Some((plug, _)))
+                if old == plug || plug == Plug { is_network_up: false, ..old } =>
+            {
+                return None;
+            }
             (None, Some((plug, since)))
                 if new_hosts.contains(&plug.host)
                     && since < self.started_unix.saturating_sub(REPEATED_SECONDS) =>
@@ -143,7 +152,7 @@ impl Plugs {
     }
 
     /// The plug, and when the port or its device last changed.
-    fn find(&self, id: ObjectRef, port: &Port, slot: Slot) -> Option<(Plug, u64)> {
+    fn find(&self, view: &View, id: ObjectRef, port: &Port, slot: Slot) -> Option<(Plug, u64)> {
         let bound = port.object.binding.map(|binding| binding.host.id);
         let is_bound = slot == Slot::Bound;
         let host = port.object.placed_on().find(|&host| (Some(host) == bound) == is_bound)?;
@@ -154,6 +163,7 @@ impl Plugs {
             ifindex: device.ifindex,
             placed_at: if is_bound { port.placed_at } else { port.object.placement() },
             revision: if is_bound { 0 } else { port.common.revision },
+            is_network_up: !is_bound || is_up(view.tenant(id.tenant)?.get(port.object.network)),
         };
         let is_plugged = !is_bound || (device.carrier && port.object.up);
         is_plugged.then_some((plug, device.since.max(port.common.updated_at)))
@@ -172,7 +182,11 @@ fn may_await_move(port: &Port) -> bool {
     object.prepared.is_some() || is_called_off && !inactive.is_empty()
 }
 
-/// The resources that differ between two views.
+fn is_up(network: Option<&Network>) -> bool {
+    network.is_some_and(|it| it.object.up && !it.object.is_withheld)
+}
+
+/// The resources that differ between two views, and the ports of a network that has gone down or come up.
 fn edited(before: &View, view: &View) -> BTreeSet<ObjectRef> {
     let mut edited = BTreeSet::new();
     for difference in before.tenants.diff(&view.tenants) {
@@ -181,7 +195,13 @@ fn edited(before: &View, view: &View) -> BTreeSet<ObjectRef> {
         | DiffItem::Remove(&id, _)) = difference;
         let empty = Tenant::new(id);
         let [old, new] = [before, view].map(|view| view.tenant(id).unwrap_or(&empty));
-        edited.extend(new.differences(old).map(|resource| new.object_ref(resource)));
+        for resource in new.differences(old) {
+            edited.insert(new.object_ref(resource));
+            if is_up(old.get(resource)) != is_up(new.get(resource)) {
+                edited
+                    .extend(new.ids(Key::Names(resource, Kind::Port)).map(|it| new.object_ref(it)));
+            }
+        }
     }
     edited
 }

@@ -801,3 +801,19 @@ fn a_404_makes_no_deletion_obsolete_while_its_server_runs() {
         assert_eq!(vm.answer(Some(404)), [(EventName::Deleted, delivery)]);
     }
 }
+
+#[test]
+fn a_network_that_comes_up_plugs_its_running_ports_again() {
+    let mut vm = Vm::running();
+    let path = format!("networks/{}", vm.network);
+    let steps = [
+        (json!({"admin_state_up": false}), &[][..]),
+        (json!({"admin_state_up": true}), &[Plugged]),
+        (json!({"name": "other"}), &[]),
+    ];
+    for (edit, expected) in steps {
+        vm.rig.call("admin", "PUT", &path, json!({"network": edit}));
+        vm.report("host-0", Some((1, true)));
+        assert_eq!(vm.told(), expected);
+    }
+}
