@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode};
@@ -44,7 +44,14 @@ const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)]
 /// A client for calls to other OpenStack services, which trusts the system's authorities.
 /// It waits for an answer as long as its caller does.
 pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
-    Ok(reqwest::Client::builder().connect_timeout(CONNECT_TIME).build()?)
+    // A redirect takes the tokens along. So it may only lead to HTTPS, and not to another host or page.
+    let only_to_https = reqwest::redirect::Policy::custom(|attempt| {
+        let to = attempt.url();
+        let is_same = matches!(attempt.previous(), [from]
+            if (from.host(), from.path()) == (to.host(), to.path()));
+        if is_same && to.scheme() == "https" { attempt.follow() } else { attempt.stop() }
+    });
+    Ok(reqwest::Client::builder().connect_timeout(CONNECT_TIME).redirect(only_to_https).build()?)
 }
 
 /// `url` may end in `/v3` or not.
@@ -269,6 +276,10 @@ impl Keystone {
         if reply.status() == StatusCode::NOT_FOUND {
             return Ok(None);
         }
+        ensure!(
+            !reply.status().is_redirection(),
+            "Keystone's URL redirects to another host or page"
+        );
         Ok(Some(reply.error_for_status()?.json::<Validation>().await?.token))
     }
 

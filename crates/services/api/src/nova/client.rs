@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use meshgate_writer::{EventName, NovaEvent};
 use reqwest::StatusCode;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -64,11 +64,16 @@ impl Nova {
         // Nova says these of one event, inside a 207. Of a whole request they come from a proxy, or a wrong path.
         let status = response.status();
         ensure!(
-            !matches!(status.as_u16(), 404 | 422),
+            !matches!(status.as_u16(), 300..400 | 404 | 422),
             "the request got {status}; check --nova-url"
         );
-        if response.status() != StatusCode::MULTI_STATUS {
-            return Ok(vec![response.status().as_u16(); events.len()]);
+        if status != StatusCode::MULTI_STATUS {
+            if status.is_success() {
+                let body = response.bytes().await?;
+                let is_page = !body.is_empty() && serde_json::from_slice::<Value>(&body).is_err();
+                ensure!(!is_page, "the request got {status} with a page that is not Nova's");
+            }
+            return Ok(vec![status.as_u16(); events.len()]);
         }
         let reply: Reply = response.json().await.context("its answer of 207 is unreadable")?;
         let code = |event: &NovaEvent| {
@@ -94,7 +99,7 @@ impl Nova {
         let answer = request.timeout(ROLE_CHECK_TIME).header("X-Auth-Token", token).send().await;
         match answer.map(|it| it.status()) {
             Ok(status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)) => status,
-            Ok(status) if !matches!(status.as_u16(), 408 | 429 | 500 | 502..=504) => {
+            Ok(status) if !matches!(status.as_u16(), 300..400 | 408 | 429 | 500 | 502..=504) => {
                 StatusCode::NOT_FOUND
             }
             _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -8,6 +8,7 @@ use std::{
 use axum::{
     Json, Router,
     http::StatusCode,
+    response::{Html, IntoResponse, Redirect},
     routing::{get, post},
 };
 use parking_lot::Mutex;
@@ -101,4 +102,39 @@ async fn a_404_makes_no_deletion_obsolete_while_nova_hides_servers_from_the_acco
         .route("/os-aggregates", get(async || StatusCode::FORBIDDEN));
     let _running = send_six_deletions(routes).await;
     until(async || tries.lock().values().filter(|&&it| it >= 3).count() == 6).await;
+}
+
+/// A proxy has a page for the time that Nova is away. It `is_elsewhere`, or served in Nova's place.
+async fn a_status_page_takes_no_event(is_elsewhere: bool) {
+    let seen = Arc::new(Mutex::new((0, BTreeSet::new(), 0)));
+    let (nova, page) = (seen.clone(), seen.clone());
+    let events = post(async move |Json(body): Json<Value>| {
+        let (requests, taken, _) = &mut *nova.lock();
+        *requests += 1;
+        match (*requests, is_elsewhere) {
+            (1, true) => Redirect::to("/page").into_response(),
+            (1, false) => Html("Back soon").into_response(),
+            _ => {
+                let events = body["events"].as_array().unwrap().iter();
+                taken.extend(events.map(|it| it["server_uuid"].to_string()));
+                Json(body).into_response()
+            }
+        }
+    });
+    let routes = Router::new()
+        .route("/os-server-external-events", events)
+        .route("/page", get(async move || page.lock().2 += 1));
+    let _running = send_six_deletions(routes).await;
+    until(async || seen.lock().1.len() == 6).await;
+    assert_eq!(seen.lock().2, 0, "the page has got the token");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_redirect_to_a_status_page_gets_neither_an_event_nor_the_token() {
+    a_status_page_takes_no_event(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_status_page_in_novas_place_takes_no_event() {
+    a_status_page_takes_no_event(false).await;
 }
