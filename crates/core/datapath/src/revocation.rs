@@ -137,6 +137,15 @@ pub fn objection(
     }
 }
 
+/// Whether the rules of a packet's receiver would refuse it as a call from some address.
+pub fn refuses_somebody(
+    (firewall, is_stateless): (Firewall, bool),
+    (key, transport): (&FlowKey, Transport),
+) -> bool {
+    let admits = |port| firewall.admits_anybody(key.source, Service::new(key.protocol, port));
+    ports_of(key, transport, is_stateless).is_some_and(|(called, _)| !admits(called))
+}
+
 /// The port that rules see in a packet, and in the call that it would answer.
 #[inline]
 pub fn ports_of(key: &FlowKey, transport: Transport, is_stateless: bool) -> Option<(u16, u16)> {

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 use meshgate_schema::Schema;
 
-use crate::{Floating, Id, Unknown, Version};
+use crate::{Ethertype, Floating, Id, Unknown, Version};
 
 /// A virtual address (VIP), whose connections go to the members of its listeners' pools.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -110,6 +110,12 @@ impl Listener {
     /// Whether a client may call.
     pub fn allows(&self, client: IpAddr) -> bool {
         self.allowed.is_empty() || self.allowed.iter().any(|it| it.contains(&client))
+    }
+
+    /// Whether every client of a family may.
+    pub fn allows_anybody(&self, family: Ethertype) -> bool {
+        let allows = |half: &IpNet| self.allowed.iter().any(|it| it.contains(half));
+        self.allowed.is_empty() || family.halves().iter().all(allows)
     }
 }
 

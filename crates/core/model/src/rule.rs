@@ -1,6 +1,6 @@
 //! Security group rules.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use meshgate_schema::{Error, Proto, Raw, Schema, Unknown, Value};
@@ -50,6 +50,16 @@ impl Ethertype {
             Self::Ipv4 => Ipv4Net::default().into(),
             Self::Ipv6 => Ipv6Net::default().into(),
         })
+    }
+
+    /// The two halves of its addresses. Whoever admits both admits anybody, by one prefix or by two.
+    pub fn halves(self) -> [IpNet; 2] {
+        [0, 1]
+            .map(|top: u8| match self {
+                Self::Ipv4 => Ipv4Addr::from_bits(u32::from(top) << 31).into(),
+                Self::Ipv6 => Ipv6Addr::from_bits(u128::from(top) << 127).into(),
+            })
+            .map(|first| IpNet::new_assert(first, 1))
     }
 }
 

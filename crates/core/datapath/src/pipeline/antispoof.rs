@@ -2,14 +2,14 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Direction, Id, Mac, Port};
+use meshgate_model::{Direction, Ethertype, Id, Mac, Port};
 use meshgate_wire::packet::{Ethernet, FlowKey, PacketMeta};
 
-use super::{Firewall, View, acl, filters, nat};
+use super::{Firewall, View, filters, nat};
 use crate::{
     DropReason, balancer,
     conntrack::{Flow, Side},
-    tables::{PortEntry, RemoteEndpoint, Service, unspecified},
+    tables::{PortEntry, RemoteEndpoint, Service},
 };
 
 /// Checks the addresses of a packet from a VM.
@@ -69,12 +69,8 @@ pub fn check_own_rules(view: &View, flow: &Flow) -> Result<(), DropReason> {
     let source = flow.original.source;
     let poses = flow.opener == Side::Peer
         && view.tenant.private_ranges.contains(source)
-        && acl::check_against(view, flow, anyone(source)).is_err();
+        && !view.firewall().admits_anybody(source, flow.asked_for().1);
     if poses { Err(DropReason::InsideSource) } else { Ok(()) }
-}
-
-fn anyone(like: IpAddr) -> RemoteEndpoint<'static> {
-    RemoteEndpoint { address: unspecified(like), groups: &[] }
 }
 
 /// Whether this port is to pass the flow on to a load balancer or a VM that may take it for the tenant's own.
@@ -83,14 +79,14 @@ fn misleads_addressee(view: &View, flow: &Flow) -> bool {
     let groups = tenant.all_groups_at(key.source);
     // What it admits from nobody with that source, it refuses by itself, unless it is an answer.
     let misleads = |port: PortEntry, service| {
-        let admits =
-            |it| Firewall::of(tenant, port).require(Direction::Ingress, it, service).is_ok();
-        !admits(anyone(key.source))
-            && (!groups.is_empty() || admits(RemoteEndpoint { address: key.source, groups: &[] }))
+        let firewall = Firewall::of(tenant, port);
+        let source = RemoteEndpoint { address: key.source, groups: &[] };
+        !firewall.admits_anybody(key.source, service)
+            && (!groups.is_empty() || firewall.require(Direction::Ingress, source, service).is_ok())
     };
     let misleads_balancer = |balancer::Service { balancer, listener, pool, .. }| {
         let mut members = pool.members_after(Id(0)).filter_map(|id| pool.member(id));
-        !listener.allows(unspecified(key.source))
+        !listener.allows_anybody(Ethertype::of(key.source))
             || balancer.keeps_source
                 && members.any(|it| {
                     let port = it.port.and_then(|id| tenant.ports.get(id));

@@ -10,7 +10,7 @@ use super::{CtState, Firewall, Plan, View, balancer, can_open, conntrack::Peer};
 use crate::{
     conntrack::Side,
     revocation,
-    tables::{PortEntry, RemoteEndpoint, unspecified},
+    tables::{PortEntry, RemoteEndpoint},
 };
 
 impl Plan<'_> {
@@ -71,15 +71,15 @@ impl View<'_> {
         };
         let groups = self.tenant.groups_of(receiver.id(), sender, key.source);
         let rules = (Firewall::of(self.tenant, receiver), receiver.is_stateless());
-        let judge = |address, groups| {
-            revocation::objection(rules, RemoteEndpoint { address, groups }, (&key, meta.transport))
-        };
+        let packet = (&key, meta.transport);
         let poses = || {
             side == Side::Peer
                 && self.tenant.private_ranges.contains(key.source)
-                && judge(unspecified(key.source), &[]).is_some()
+                && revocation::refuses_somebody(rules, packet)
         };
-        let objection = judge(key.source, &groups).or_else(|| poses().then_some(Objection::AsCall));
+        let from = RemoteEndpoint { address: key.source, groups: &groups };
+        let objection = revocation::objection(rules, from, packet)
+            .or_else(|| poses().then_some(Objection::AsCall));
         objection.filter(|&it| it != Objection::AsCall || flow.is_none_or(|it| it.opener == side))
     }
 }

@@ -18,8 +18,16 @@ impl AddressSet {
     }
 
     pub fn contains(&self, address: IpAddr) -> bool {
-        let after = self.0.partition_point(|it| it.addr() <= address);
-        self.0[..after].last().is_some_and(|it| it.contains(&address))
+        self.nearest(address).is_some_and(|it| it.contains(&address))
+    }
+
+    /// Whether one of its prefixes holds all of this one.
+    pub fn covers(&self, prefix: IpNet) -> bool {
+        self.nearest(prefix.network()).is_some_and(|it| it.contains(&prefix))
+    }
+
+    fn nearest(&self, address: IpAddr) -> Option<&IpNet> {
+        self.0[..self.0.partition_point(|it| it.addr() <= address)].last()
     }
 }
 

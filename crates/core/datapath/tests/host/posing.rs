@@ -27,12 +27,13 @@ fn six(address: &str) -> IpAddr {
 }
 
 fn admit(cloud: &mut Cloud, prefix: &str) -> Id {
-    let (remote, ethertype) = (Remote::Cidr(net(prefix)), Ethertype::of(net(prefix).addr()));
-    let direction = Direction::Ingress;
-    cloud.add(
-        0,
-        Object::Rule(Rule { group: SERVERS, direction, remote, ethertype, ..<_>::default() }),
-    )
+    admit_to(cloud, SERVERS, prefix, Remote::Cidr(net(prefix)))
+}
+
+/// The rule is of the family of `like`.
+fn admit_to(cloud: &mut Cloud, group: Id, like: &str, remote: Remote) -> Id {
+    let (direction, ethertype) = (Direction::Ingress, Ethertype::of(net(like).addr()));
+    cloud.add(0, Object::Rule(Rule { group, direction, remote, ethertype, ..<_>::default() }))
 }
 
 impl Site {
@@ -122,8 +123,14 @@ impl Site {
     }
 
     fn close_listener(&mut self) {
+        self.limit_listener(&[]);
+    }
+
+    /// To the offices and these prefixes.
+    fn limit_listener(&mut self, others: &[&str]) {
+        let allowed = OFFICES.iter().chain(others).map(|it| net(it)).collect();
         self.world.edit(|cloud| match cloud.objects(TenantId(1)).get_mut(&self.listener) {
-            Some(Object::Listener(it)) => it.allowed = OFFICES.into_iter().map(net).collect(),
+            Some(Object::Listener(it)) => it.allowed = allowed,
             _ => panic!(),
         });
     }
@@ -217,5 +224,57 @@ fn a_middleboxs_host_that_has_missed_a_change_lets_nobody_pose_as_the_tenant() {
         assert_eq!(site.reach(HONEST)[..2], [true; 2]);
         site.close_server();
         assert_eq!(site.reach(FORGED), [false; 4]);
+    }
+}
+
+#[test]
+fn only_prefixes_that_hold_every_address_admit_anybody() {
+    let halves = ["0.0.0.0/1", "128.0.0.0/1", "::/1", "8000::/1"];
+    for (prefixes, is_anybody) in [
+        (&["0.0.0.0/32", "::/128"][..], false),
+        (&["0.0.0.0/1", "::/1"], false),
+        (&["0.0.0.0/0", "::/0"], true),
+        (&halves, true),
+    ] {
+        // By way of the middleboxes, straight, and straight to a host that has missed the change.
+        for (is_routed, is_cut) in [(true, false), (false, false), (false, true)] {
+            let passes = |close: &dyn Fn(&mut Site)| {
+                let mut site = Site::new(|_| ());
+                if !is_routed {
+                    site.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+                }
+                site.world.cut(0, is_cut);
+                close(&mut site);
+                if is_routed {
+                    let [a, b, c, d] = site.reach(FORGED);
+                    assert_eq!([a, c], [b, d]);
+                    return [a, c];
+                }
+                [(1, "198.19.0.2:80"), (2, "198.19.0.1:80")].map(|(port, to)| {
+                    let from = SocketAddrV4::new(ip(FORGED[0]), port);
+                    let call = Packet::new(from, to.parse().unwrap(), Kind::Udp);
+                    site.world.send(Party::Outside, &call).is_some()
+                })
+            };
+            let by_rules = passes(&|site| {
+                site.world.edit(|cloud| prefixes.iter().for_each(|it| _ = admit(cloud, it)));
+                site.close_server();
+            });
+            let by_address_group = passes(&|site| {
+                site.world.edit(|cloud| {
+                    let prefixes = prefixes.iter().map(|it| net(it)).collect();
+                    let group = Object::AddressGroup(AddressGroup { prefixes, ..<_>::default() });
+                    let remote = Remote::Addresses(cloud.add(0, group));
+                    OFFICES.into_iter().for_each(|it| _ = admit_to(cloud, SERVERS, it, remote));
+                });
+                site.close_server();
+            });
+            let by_listener = passes(&|site| site.limit_listener(prefixes));
+            assert_eq!(
+                [by_rules, by_address_group, by_listener],
+                [[is_anybody; 2], [is_anybody; 2], [true, is_anybody]],
+                "{prefixes:?} {is_routed} {is_cut}"
+            );
+        }
     }
 }

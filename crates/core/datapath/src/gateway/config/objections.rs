@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddrV4};
 
-use meshgate_model::{Id, ObjectRef};
+use meshgate_model::{Ethertype, Id, ObjectRef};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport},
     tunnel::{Advice, Header, Objection, PrivateEnd},
@@ -14,7 +14,7 @@ use crate::{
     gateway::claims::{ClaimKind, Endpoint},
     pipeline::{Firewall, can_open},
     revocation,
-    tables::{RemoteEndpoint, WayIn, unspecified},
+    tables::{RemoteEndpoint, WayIn},
 };
 
 /// Of a port with more addresses, any may be routed elsewhere.
@@ -38,7 +38,7 @@ impl Config {
         match member {
             Some(_) => self
                 .service(to.tenant, key)
-                .is_ok_and(|it| !it.listener.allows(unspecified(key.source))),
+                .is_ok_and(|it| !it.listener.allows_anybody(Ethertype::of(key.source))),
             None => {
                 self.topology(to.tenant).is_some_and(|it| it.diverts(key.destination))
                     || self.filtered_vip(to, key.destination).is_some()
@@ -142,13 +142,11 @@ impl Config {
                 return Some(Objection::Wholly);
             }
             let from = can_judge.then_some(RemoteEndpoint { address: key.source, groups })?;
-            let judge = |from| {
-                revocation::objection((firewall, port.is_stateless), from, (&key, transport))
-            };
-            let anyone = RemoteEndpoint { address: unspecified(key.source), groups: &[] };
+            let (rules, call) = ((firewall, port.is_stateless), (&key, transport));
             let overlaps = key.source == packet.source() && topology.is_private(key.source);
-            judge(from)
-                .or_else(|| (overlaps && judge(anyone).is_some()).then_some(Objection::AsCall))
+            let poses = || overlaps && revocation::refuses_somebody(rules, call);
+            revocation::objection(rules, from, call)
+                .or_else(|| poses().then_some(Objection::AsCall))
         };
         let unsure = || {
             let has_room = member.is_none() || revocation::has_room(packet.bytes().len(), mtu);

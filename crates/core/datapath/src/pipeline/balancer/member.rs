@@ -3,7 +3,7 @@
 
 use std::{net::IpAddr, ops::Range};
 
-use meshgate_model::{Balancer, Direction, Id, Member};
+use meshgate_model::{Balancer, Direction, Ethertype, Id, Member};
 use meshgate_wire::{
     packet::{Ethernet, FlowKey, PacketMeta, TcpFlags, Transport, protocol},
     tunnel::BetweenHosts,
@@ -297,10 +297,10 @@ fn check_new(
     let served = (service, member, me.ok_or(DropReason::FlowCut)?);
     // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
     let check_as_outside = || {
-        let anyone = FlowKey { source: unspecified(key.source), ..*key };
+        let called = tables::Service::new(key.protocol, member.protocol_port);
         let admits_anyone = || {
-            service.listener.allows(anyone.source)
-                && check_rules(view, served, (OUTSIDE, &anyone)).is_ok()
+            service.listener.allows_anybody(Ethertype::of(key.source))
+                && (!balancer.keeps_source || view.firewall().admits_anybody(key.source, called))
         };
         if view.tenant.private_ranges.contains(key.source) && !admits_anyone() {
             return Err(DropReason::InsideSource);
