@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use meshgate_model::{Direction, Ethertype, Id, Mac, Port};
 use meshgate_wire::packet::{Ethernet, FlowKey, PacketMeta};
 
-use super::{Firewall, View, filters, nat};
+use super::{Firewall, View, conntrack::Peer, filters, nat};
 use crate::{
     DropReason, balancer,
     conntrack::{Flow, Side},
@@ -56,21 +56,33 @@ pub fn check_reverse_path(view: &View, key: &FlowKey) -> Result<(), DropReason> 
 /// A subnet of the tenant that the router does not reach may overlap a private network on the
 /// outside. Its addresses get in only where the rules admit everyone, so posing as one gains nothing.
 ///
-/// Behind a middlebox, nobody can tell where a packet came from. So the rules of its addressee are asked here too.
+/// Behind a middlebox, nobody can tell where a packet came from. So the rules of its addressee are asked here too,
+/// and those of further middleboxes.
 pub fn check_overlap(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    check_own_rules(view, flow)?;
-    let poses =
-        view.tenant.private_ranges.contains(flow.original.source) && misleads_addressee(view, flow);
+    let is_diverted = || {
+        let called = flow.sent_by(Side::Vm).source;
+        let router = nat::router_of(view, flow).or_else(|| view.router_without_nat(called));
+        router.is_some_and(|it| filters::is_routed_past(view, it, called, Peer::OUTSIDE.id))
+    };
+    let poses = view.tenant.private_ranges.contains(flow.original.source)
+        && (misleads_on_the_way(view, flow, is_diverted) || misleads_addressee(view, flow));
     if poses { Err(DropReason::InsideSource) } else { Ok(()) }
 }
 
-/// This port's part of that. It is all that is left for a filter, to which another port's host has passed the flow.
-pub fn check_own_rules(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    let source = flow.original.source;
-    let poses = flow.opener == Side::Peer
-        && view.tenant.private_ranges.contains(source)
-        && !view.firewall().admits_anybody(source, flow.asked_for().1);
+/// What is left of that for a filter, to which the addressee's host has passed the flow.
+pub fn check_filtered(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    let poses = view.tenant.private_ranges.contains(flow.original.source)
+        && misleads_on_the_way(view, flow, || true);
     if poses { Err(DropReason::InsideSource) } else { Ok(()) }
+}
+
+/// Whether this port's rules may take the flow for the tenant's own, or a middlebox's if a route leads it to one.
+fn misleads_on_the_way(view: &View, flow: &Flow, is_diverted: impl FnOnce() -> bool) -> bool {
+    let (tenant, service) = (view.tenant, flow.asked_for().1);
+    let ends @ (source, _) = (flow.original.source, flow.sent_by(Side::Vm).source);
+    flow.opener == Side::Peer
+        && (!view.firewall().admits_anybody(source, service)
+            || is_diverted() && tenant.has_trusting_middlebox(&tenant.rules, ends, service))
 }
 
 /// Whether this port is to pass the flow on to a load balancer or a VM that may take it for the tenant's own.

@@ -1,14 +1,20 @@
 //! Which security groups a peer is in, for rules that name a remote group.
 
-use std::{borrow::Cow, net::IpAddr};
+use std::{borrow::Cow, cell::LazyCell, net::IpAddr};
 
-use meshgate_model::{Id, Project, has_link_scope};
+use meshgate_model::{Direction, Ethertype, Id, Project, has_link_scope};
 use meshgate_wire::tunnel::End;
 
-use super::{PortEntry, Tenant, is_private, routing::SHORTEST_INSIDE_ROUTE, unspecified};
+use super::{
+    PortEntry, RemoteEndpoint, Rules, Service, Tenant, is_private, routing::SHORTEST_INSIDE_ROUTE,
+    unspecified,
+};
 
 /// The static routes of so many of a network's router interfaces can show that an address is the tenant's.
 const MAX_INTERFACES: usize = 8;
+
+/// The rules of so many kinds of middlebox are asked for one address. A further one counts as trusting.
+const MAX_MIDDLEBOX_CLASSES: usize = 64;
 
 impl Tenant {
     /// The groups in which the rules of the port `judge` see `address`, when the port `peer` is at that end.
@@ -26,6 +32,29 @@ impl Tenant {
     /// Every group in which any port may see `address`, whichever port passes it on.
     pub fn all_groups_at(&self, address: IpAddr) -> Vec<Id> {
         self.ports.groups_with(address, 0)
+    }
+
+    /// Whether a port that may pass on packets for `destination` admits `source`, but not anybody.
+    /// No host knows a guest's routes, so any such port may be the next middlebox.
+    pub fn has_trusting_middlebox(
+        &self,
+        rules: &Rules,
+        (source, destination): (IpAddr, IpAddr),
+        service: Service,
+    ) -> bool {
+        let (family, groups) =
+            (Ethertype::of(source), LazyCell::new(|| self.all_groups_at(source)));
+        let trusts = |own| {
+            !rules.admit_anybody(own, family, service)
+                && rules.allow(
+                    own,
+                    Direction::Ingress,
+                    RemoteEndpoint { address: source, groups: &groups },
+                    service,
+                )
+        };
+        let mut all = self.ports.groups_of_forwarders(destination).enumerate();
+        all.any(|(number, own)| number >= MAX_MIDDLEBOX_CLASSES || own.is_some_and(trusts))
     }
 
     fn forwarded_groups(&self, judge: Id, peer: Id, address: IpAddr) -> Option<Cow<'_, [Id]>> {

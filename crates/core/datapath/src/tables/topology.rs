@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, net::IpAddr};
 use meshgate_model::{Balancer, Id, Object, Port, Project};
 use meshgate_wire::tunnel::End;
 
-use super::{Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Start, Tenant};
+use super::{
+    Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Rules, Service, Start, Tenant,
+};
 use crate::{DropReason, pipeline::Sender};
 
 /// Best first.
@@ -98,10 +100,14 @@ impl Topology {
     pub fn poses_as_port(&self, sender: Id, source: IpAddr, destination: IpAddr) -> bool {
         let is_guests =
             |port: Option<PortEntry>| port.is_none_or(|it| it.project() != Project::Owner);
-        let Some(network) = self.tables.routed_network(destination) else { return false };
-        let receiver = || Some(self.ports().exact_owner(network, destination)?.0);
+        if self.tables.routed_network(destination).is_none() {
+            return false;
+        }
         let other = self.tables.public_port(source).filter(|it| it.id() != sender);
-        other.is_some() && [other, self.ports().get(sender), receiver()].into_iter().any(is_guests)
+        other.is_some()
+            && [other, self.ports().get(sender), self.addressee(destination)]
+                .into_iter()
+                .any(is_guests)
     }
 
     /// Whether it is a bound port's public IPv6 address.
@@ -133,6 +139,21 @@ impl Topology {
     #[inline]
     pub fn is_private(&self, address: IpAddr) -> bool {
         self.tables.private_ranges.contains(address)
+    }
+
+    /// See [`Tenant::has_trusting_middlebox`].
+    pub fn has_trusting_middlebox(
+        &self,
+        rules: &Rules,
+        ends: (IpAddr, IpAddr),
+        service: Service,
+    ) -> bool {
+        self.tables.has_trusting_middlebox(rules, ends, service)
+    }
+
+    /// The port that has a routed IPv6 address, as a fixed or virtual IP.
+    pub fn addressee(&self, address: IpAddr) -> Option<PortEntry<'_>> {
+        Some(self.ports().exact_owner(self.tables.routed_network(address)?, address)?.0)
     }
 
     /// Whether a static route takes the outside's packets for a routed IPv6 address.

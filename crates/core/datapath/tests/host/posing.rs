@@ -17,7 +17,7 @@ struct Site {
     world: World,
     server: ObjectRef,
     middleboxes: [ObjectRef; 2],
-    listener: Id,
+    listeners: [Id; 2],
     /// The server's, by which it admits anybody.
     open_rules: [Id; 2],
 }
@@ -42,9 +42,9 @@ impl Site {
         world.edit_subnet(World::IPV6_SUBNET, |it| it.is_routed = true);
         let [server, first, second] = [(0, "10.0.0.5"), (1, "10.0.0.200"), (2, "10.0.0.201")]
             .map(|it| world.vm_of(BLUE, it.0, it.1));
-        let (listener, open_rules) = world.edit(|cloud| {
+        let (listeners, open_rules) = world.edit(|cloud| {
             let fixed = |it| FixedIp { subnet: World::IPV6_SUBNET, address: six(it) };
-            let (balancer, [_, listener], pool) = add_balancer(cloud, "198.19.0.1", true);
+            let (balancer, listeners, pool) = add_balancer(cloud, "198.19.0.1", true);
             for object in cloud.objects(server.tenant).iter_mut() {
                 match object {
                     (&id, Object::Balancer(it)) if id == balancer => {
@@ -84,9 +84,9 @@ impl Site {
                 );
                 admit(cloud, office);
             }
-            (listener, ["0.0.0.0/0", "::/0"].map(|it| admit(cloud, it)))
+            (listeners, ["0.0.0.0/0", "::/0"].map(|it| admit(cloud, it)))
         });
-        Self { world, server, middleboxes: [first, second], listener, open_rules }
+        Self { world, server, middleboxes: [first, second], listeners, open_rules }
     }
 
     /// Whether the outside's datagram from one of `sources` reaches the server by way of both middleboxes: at
@@ -128,11 +128,13 @@ impl Site {
 
     /// To the offices and these prefixes.
     fn limit_listener(&mut self, others: &[&str]) {
-        let allowed = OFFICES.iter().chain(others).map(|it| net(it)).collect();
-        self.world.edit(|cloud| match cloud.objects(TenantId(1)).get_mut(&self.listener) {
-            Some(Object::Listener(it)) => it.allowed = allowed,
-            _ => panic!(),
-        });
+        let allowed = || OFFICES.iter().chain(others).map(|it| net(it)).collect();
+        for listener in self.listeners {
+            self.world.edit(|cloud| match cloud.objects(TenantId(1)).get_mut(&listener) {
+                Some(Object::Listener(it)) => it.allowed = allowed(),
+                _ => panic!(),
+            });
+        }
     }
 }
 
@@ -277,4 +279,91 @@ fn only_prefixes_that_hold_every_address_admit_anybody() {
             );
         }
     }
+}
+
+#[test]
+fn the_outside_does_not_pose_as_the_tenant_to_a_second_middlebox() {
+    const BOXES: Id = Id(78);
+    for set_up in MIDDLEBOXES {
+        let mut site = Site::new(set_up);
+        let second = site.middleboxes[1];
+        let open = |cloud: &mut Cloud, prefixes: [&str; 2]| {
+            prefixes.map(|it| admit_to(cloud, BOXES, it, Remote::Cidr(net(it))))
+        };
+        let passing = |cloud: &mut Cloud| {
+            for like in OFFICES {
+                let ethertype = Ethertype::of(net(like).addr());
+                let (direction, remote) = (Direction::Egress, ethertype.anyone());
+                let rule = Rule { group: BOXES, direction, remote, ethertype, ..<_>::default() };
+                cloud.add(0, Object::Rule(rule));
+            }
+        };
+        site.world.edit(|cloud| {
+            (cloud.port(second).port_security, cloud.port(second).groups) =
+                (true, [BOXES][..].into());
+            passing(cloud);
+            open(cloud, OFFICES);
+        });
+        assert_eq!(site.reach(FORGED), [false; 4]);
+        site.world.edit(|cloud| open(cloud, ["0.0.0.0/0", "::/0"]));
+        assert_eq!(site.reach(FORGED), [true; 4]);
+    }
+}
+
+#[test]
+fn a_port_that_is_no_middlebox_for_an_address_keeps_no_outside_from_it() {
+    let mut site = Site::new(|_| ());
+    let other = site.world.vm_of(BLUE, 2, "10.0.0.202");
+    site.world.edit(|cloud| {
+        cloud.port(other).groups = [Id(78)][..].into();
+        cloud.allow_pair(other, "10.96.0.0/16");
+        admit_to(cloud, Id(78), OFFICES[0], Remote::Cidr(net(OFFICES[0])));
+    });
+    assert_eq!(site.reach(FORGED), [true; 4]);
+    // Without the routes, no middlebox gets them.
+    site.world.edit(|cloud| {
+        cloud.allow_pair(other, "0.0.0.0/0");
+        cloud.router(ROUTER).routes.clear();
+    });
+    let from = SocketAddrV4::new(ip(FORGED[0]), 1);
+    let call = Packet::new(from, "198.19.0.2:80".parse().unwrap(), Kind::Udp);
+    assert!(site.world.send(Party::Outside, &call).is_some());
+}
+
+#[test]
+fn a_flow_that_is_open_at_a_cut_off_middlebox_poses_to_no_newer_subnet_or_rule() {
+    const LATER: [&str; 2] = ["172.21.0.0/24", "fd00:21::/64"];
+    for is_subnet_older in [false, true] {
+        let mut site = Site::new(|_| ());
+        let add_subnets = |cloud: &mut Cloud| {
+            let network = cloud.add(0, Object::Network(Network::default()));
+            for cidr in LATER.map(net) {
+                cloud.add(0, Object::Subnet(Subnet { network, cidr, ..<_>::default() }));
+            }
+        };
+        site.close_server();
+        if is_subnet_older {
+            site.world.edit(add_subnets);
+        }
+        let first_port = site.world.last_port;
+        assert_eq!(site.reach(["172.21.0.5", "fd00:21::5"]), [false; 4]);
+        site.world.cut(1, true);
+        if !is_subnet_older {
+            site.world.edit(add_subnets);
+        }
+        site.world.edit(|cloud| LATER.map(|it| admit(cloud, it)));
+        site.world.last_port = first_port;
+        assert_eq!(site.reach(["172.21.0.5", "fd00:21::5"]), [false; 4], "{is_subnet_older}");
+    }
+}
+
+#[test]
+fn a_new_subnet_stops_no_flow_through_a_cut_off_middlebox_to_those_who_admit_anybody() {
+    let mut site = Site::new(|_| ());
+    let first_port = site.world.last_port;
+    assert_eq!(site.reach(FORGED), [true; 4]);
+    site.world.cut(1, true);
+    site.world.edit(|cloud| cloud.add_network(0, 9, 1_400));
+    site.world.last_port = first_port;
+    assert_eq!(site.reach(FORGED), [true; 4]);
 }

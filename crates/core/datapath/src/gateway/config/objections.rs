@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, SocketAddrV4};
 
-use meshgate_model::{Ethertype, Id, ObjectRef};
+use meshgate_model::{Id, ObjectRef};
 use meshgate_wire::{
-    packet::{FlowKey, Ip, Transport},
+    packet::{Ip, Transport},
     tunnel::{Advice, Header, Objection, PrivateEnd},
 };
 use smallvec::SmallVec;
@@ -32,20 +32,6 @@ impl Config {
         }
     }
 
-    /// Whether a host with any older config might let a source in one of the tenant's subnets pass for the tenant's own.
-    /// A middlebox's host is the last that knows it for the outside's.
-    fn may_pose(&self, to: ObjectRef, member: Option<Id>, key: FlowKey) -> bool {
-        match member {
-            Some(_) => self
-                .service(to.tenant, key)
-                .is_ok_and(|it| !it.listener.allows_anybody(Ethertype::of(key.source))),
-            None => {
-                self.topology(to.tenant).is_some_and(|it| it.diverts(key.destination))
-                    || self.filtered_vip(to, key.destination).is_some()
-            }
-        }
-    }
-
     /// On an IP packet for a port, or for a balancer's `member` there. `None` if that port's host needs none.
     #[inline]
     pub fn advice(&self, to: ObjectRef, member: Option<Id>, packet: &[u8]) -> Option<Advice> {
@@ -54,9 +40,10 @@ impl Config {
         let port = tenant.ports.get(&to.id)?;
         let topology = tenant.topology.as_ref().filter(|_| port.host_version < tenant.version)?;
         let packet = Ip::parse_bare(packet).ok()?;
-        if topology.is_private(packet.source()) && self.may_pose(to, member, packet.key()) {
-            let objection = if member.is_some() { Objection::Wholly } else { Objection::Unsure(0) };
-            let doubt = Objection::distance(tenant.version, revoked.max(tenant.listened));
+        if topology.is_private(packet.source())
+            && let Some(objection) = self.objection_to_posing(to, member, &packet)
+        {
+            let doubt = Objection::distance(tenant.version, revoked);
             return Some(Advice { objection: Some(objection), private: None, doubt: Some(doubt) });
         }
         if port.host_version >= revoked.max(tenant.repointed) {
