@@ -527,7 +527,7 @@ impl Tenant {
         None
     }
 
-    fn interface_towards(&self, router: Id, next_hop: IpAddr) -> Option<Interface> {
+    pub(super) fn interface_towards(&self, router: Id, next_hop: IpAddr) -> Option<Interface> {
         let mut lengths = self.interfaces.lengths.longest_first(any_length(next_hop));
         lengths.find_map(|length| self.interfaces.connected(router, next_hop, length))
     }

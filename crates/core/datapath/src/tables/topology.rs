@@ -1,13 +1,17 @@
 //! A tenant's networks and routers without its VMs, which is all that the way to the outside depends on.
 //! Of its ports it has only those that have IPv6, lend a floating IP, or may borrow one.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
-use meshgate_model::{Balancer, Id, Object, Port, Project};
+use meshgate_model::{Balancer, Id, Object, Port, Project, Router};
 use meshgate_wire::tunnel::End;
 
 use super::{
     Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Rules, Service, Start, Tenant,
+    prefixes::any_length,
 };
 use crate::{DropReason, pipeline::Sender};
 
@@ -58,6 +62,39 @@ impl Topology {
             }
             _ => self.tables.remove(id),
         }
+    }
+
+    /// The VMs to which a router has an IPv4 route that it lacks as `new`.
+    pub fn losing_routes(&self, id: Id, new: &Router) -> BTreeSet<Id> {
+        let kept = new
+            .routes
+            .iter()
+            .map(|it| (it.destination.network(), it.destination.prefix_len(), it.nexthop));
+        let kept = BTreeSet::from_iter(kept);
+        let old = self.tables.routers.get(&id).into_iter().flat_map(|it| it.routes());
+        old.filter(|it| !kept.contains(it)).filter_map(|it| self.vm_at(id, it.2)).collect()
+    }
+
+    /// The VMs from whose IPv4 routes a new interface takes the addresses of its subnet.
+    pub fn displaced_by(&self, interface: &Port) -> BTreeSet<Id> {
+        let Some((id, router)) =
+            interface.router.and_then(|id| Some((id, self.tables.routers.get(&id)?)))
+        else {
+            return BTreeSet::new();
+        };
+        let addresses = interface.fixed_ips.iter().map(|it| it.address);
+        let new = addresses
+            .filter(|&it| self.tables.interfaces.with_address(interface.network, it).is_none());
+        let next_hops = new.flat_map(|address| {
+            let lengths = router.lengths.longest_first(any_length(address));
+            lengths.flat_map(move |length| router.next_hops(address, length))
+        });
+        next_hops.filter_map(|it| self.vm_at(id, it)).collect()
+    }
+
+    fn vm_at(&self, router: Id, next_hop: IpAddr) -> Option<Id> {
+        let out = self.tables.interface_towards(router, next_hop).filter(|_| next_hop.is_ipv4())?;
+        Some(self.ports().exact_owner(out.network, next_hop)?.0.id())
     }
 
     pub fn end_update(&mut self) {

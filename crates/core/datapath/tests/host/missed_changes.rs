@@ -278,6 +278,63 @@ fn a_host_that_has_missed_a_routes_deletion_delivers_no_datagram_to_an_address_b
     }
 }
 
+/// Whether a server still reaches a VM's own address and one behind it, by source NAT, after a change of the router.
+fn answers_behind(protocol: Protocol, set_up: Change, change: Change, is_cut: bool) -> [bool; 2] {
+    let mut world = World::new();
+    let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.9"));
+    world.edit(|cloud| {
+        set_up(cloud, vm);
+        cloud.route(ROUTER, "10.0.8.0/22", "10.0.0.5");
+        cloud.route(ROUTER, "10.97.0.0/16", "10.0.0.9");
+    });
+    let answers = ["10.0.0.5:7", "10.0.9.10:7"].map(|from| {
+        let [call, answer, next] = match protocol {
+            TCP => [Kind::tcp("S", 1, 0), Kind::tcp("SA", 1, 2), Kind::tcp("A", 2, 2)],
+            _ => [const { Kind::Udp }; 3],
+        };
+        let call = Packet::new(from.parse().unwrap(), SERVER.parse().unwrap(), call);
+        let seen = world.send(vm, &call).unwrap().1;
+        assert!(world.send(Party::Outside, &seen.reply(answer)).is_some());
+        assert!(world.send(vm, &Packet { kind: next.clone(), ..call }).is_some());
+        seen.reply(next)
+    });
+    world.cut(0, is_cut);
+    world.edit(|cloud| change(cloud, vm));
+    answers.map(|it| world.send(Party::Outside, &it).is_some_and(|it| it.0 == vm.into()))
+}
+
+#[test]
+fn a_host_that_has_missed_a_new_subnet_or_a_routes_end_answers_behind_its_vm_as_a_current_one() {
+    fn attach(cloud: &mut Cloud, number: u8) {
+        cloud.add_network(0, number, 1_400);
+        cloud.attach(0, ROUTER, &format!("10.0.{number}.1"));
+    }
+    let ports: [Change; 3] = [
+        |cloud, vm| cloud.allow_pair(vm, "10.0.9.10/32"),
+        |cloud, vm| cloud.allow_pair(vm, "10.0.8.0/22"),
+        |cloud, vm| cloud.port(vm).port_security = false,
+    ];
+    let changes: [(&str, Protocol, Change, bool); 6] = [
+        ("its subnet", UDP, |cloud, _| attach(cloud, 9), false),
+        ("its subnet", TCP, |cloud, _| attach(cloud, 9), true),
+        ("another subnet", UDP, |cloud, _| attach(cloud, 20), true),
+        ("its route", TCP, |cloud, _| _ = cloud.router(ROUTER).routes.remove(0), false),
+        ("another route", TCP, |cloud, _| _ = cloud.router(ROUTER).routes.remove(1), true),
+        ("a new route", TCP, |cloud, _| cloud.route(ROUTER, "10.98.0.0/16", "10.0.0.5"), true),
+    ];
+    let mut wrong = Vec::new();
+    for (number, set_up) in ports.into_iter().enumerate() {
+        for (name, protocol, change, is_answered) in changes {
+            for is_cut in [false, true] {
+                if answers_behind(protocol, set_up, change, is_cut) != [true, is_answered] {
+                    wrong.push((number, name, protocol, is_cut));
+                }
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
 #[test]
 fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
     for set_up in KINDS_OF_PORT {

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddrV4};
 
-use meshgate_model::{Id, ObjectRef};
+use meshgate_model::{Id, ObjectRef, Version};
 use meshgate_wire::{
     packet::{Ip, Transport},
     tunnel::{Advice, Header, Objection, PrivateEnd},
@@ -99,7 +99,9 @@ impl Config {
                     true => for_open(owner_id),
                     false => owner.shrunk.min(revoked),
                 };
-                let distance = Objection::distance(tenant.version, since);
+                let displaced = if follows_routes { owner.displaced } else { Version::ZERO };
+                let distance =
+                    Objection::distance(tenant.version, since.max(displaced.min(revoked)));
                 (private, way) = (Some(PrivateEnd::Likely(likely, distance)), its_way);
             } else if let Some(via) = forward.map(|it| &it.0.via).or_else(floating)
                 && let IpAddr::V4(address) = via.private
