@@ -5,7 +5,7 @@ use meshgate_model::{Format, Id};
 use crate::{
     Caller, Edit, Error, Resource, Role,
     http::Result,
-    resources::logs,
+    resources::{logs, ports::restored},
     state::{Port, Stored},
 };
 
@@ -20,6 +20,9 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
     let has_become = |test: fn(&Port) -> bool| test(new) && !old.is_some_and(test);
     if has_become(is_limited_interface) {
         return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
+    }
+    if has_become(|it| it.object.binding.is_some()) {
+        restored::check_first_binding(edit, new)?;
     }
     if has_become(has_ipv6_settings) {
         let anybody = Caller { project: String::new(), role: Role::Member };

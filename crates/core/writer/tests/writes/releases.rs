@@ -480,6 +480,30 @@ fn a_restored_port_is_not_bound_while_a_host_delivers_its_address_to_another_pro
 }
 
 #[test]
+fn a_leftover_binding_gives_a_restored_port_no_vm_while_its_address_leads_to_another_project() {
+    for is_activated in [false, true] {
+        let rig = &mut start();
+        let (network, _) = &shared(rig, private());
+        let (made, address) = vm(rig, "red", network);
+        let path = format!("ports/{}/bindings", made["id"].as_str().unwrap());
+        rig.call("admin", "POST", &path, json!({"binding": {"host": "host-1"}}));
+        assert_eq!(run(rig, bind(&made, "")).0, 200);
+        let backup = rig.store.clone();
+        delete(rig, "port", &made);
+        hear(rig, &BOTH);
+        assert_eq!(vm(rig, "green", network).1, address);
+        restore(rig, &backup);
+        let request = || match is_activated {
+            true => write("admin", "PUT", &format!("{path}/host-1/activate"), Value::Null, None),
+            false => bind(&made, "host-1"),
+        };
+        assert_eq!(run(rig, request()).0, 409);
+        hear(rig, &BOTH);
+        assert_eq!(run(rig, request()).0, 200);
+    }
+}
+
+#[test]
 fn a_restored_port_becomes_no_subport_while_a_host_delivers_its_address_to_another_project() {
     let rig = &mut start();
     let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.2"));

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::{
     Edit, Error, Guard, Tenant, Whereabouts,
     http::{Field, Result},
-    resources::Call,
+    resources::{Call, provider::require_on_host},
     state::{HostBinding, Port},
 };
 
@@ -89,9 +89,9 @@ pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef)
     if is_known {
         return Ok(());
     }
-    require_placeable(edit, port, name, host.id)?;
+    require_on_host(edit, port.object.network, name, host.id)?;
     for subport in super::subports::of(edit, port).iter().filter_map(|&it| edit.get::<Port>(it)) {
-        require_placeable(edit, subport, name, host.id)?;
+        require_on_host(edit, subport.object.network, name, host.id)?;
     }
     if !edit.cloud.lacks_hook(host.id) {
         return Ok(());
@@ -101,17 +101,6 @@ pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef)
          Install the hook, and restart libvirtd."
     );
     Err(Error::conflict("PortBindingError", message))
-}
-
-/// What a port and each of its subports need before they come to a host.
-pub(super) fn require_placeable(
-    edit: &Edit<'_>,
-    port: &Port,
-    name: &str,
-    host: meshgate_model::HostId,
-) -> Result<()> {
-    super::restored::check_first_binding(edit, port)?;
-    crate::resources::provider::require_on_host(edit, port.object.network, name, host)
 }
 
 /// A host knows a VM's device only by its name, so no two of its ports may have the same.

@@ -41,19 +41,16 @@ pub fn check_first_use(edit: &Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     refuse(address, why.or_else(|| edit.claims.awaits_restore()), caller)
 }
 
-/// For a port that is about to get a host or a load balancer.
+/// For a port that gets a load balancer, or a host after it had none.
 pub fn check_first_binding(edit: &Edit<'_>, port: &Port) -> Result<()> {
     let subnets = port.object.fixed_ips.iter().map(|it| it.subnet);
     let mut routers = subnets.flat_map(|it| edit.routers_on(it));
-    require(
-        port.object.binding.is_some()
-            || !(has_contested_address(edit, port)
-                || forgotten(edit, &port.object).is_some()
-                || edit.claims.has_erased_ports()
-                    && (has_contested_alias(edit, port)
-                        || routers.any(|(id, _)| is_contested_router(edit, id))
-                        || may_take_contested_floating_ip(edit, port, &announceable(port)))),
-    )
+    require(!has_contested_address(edit, port) && forgotten(edit, &port.object).is_none())?;
+    let is_contested = edit.claims.has_erased_ports()
+        && (has_contested_alias(edit, port)
+            || routers.any(|(id, _)| is_contested_router(edit, id))
+            || may_take_contested_floating_ip(edit, port, &announceable(port)));
+    require(!is_contested)
 }
 
 /// For a port whose pairs or port security are about to change.

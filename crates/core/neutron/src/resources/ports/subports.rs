@@ -7,7 +7,7 @@ use crate::{
     Caller, Edit, Error, Tenant,
     http::Result,
     ranges,
-    resources::trunks,
+    resources::{provider, trunks},
     state::{HostBinding, Port},
 };
 
@@ -24,7 +24,7 @@ pub fn join(edit: &mut Edit<'_>, id: Id, member: TrunkMember, caller: &Caller) -
     let names = std::iter::once(&parent.active).chain(parent.inactive.last());
     for (host, binding) in parent.object.placed_on().zip(names) {
         let name = if caller.is_admin() { &binding.host } else { "of the parent port" };
-        placement::require_placeable(edit, &port, name, host)?;
+        provider::require_on_host(edit, port.object.network, name, host)?;
     }
     ranges::release(edit, &mut port);
     (port.device_owner, port.detail_mut().trunk) = (OWNER.into(), Some(member));
