@@ -22,6 +22,4 @@ Three narrower assumptions were tried first, and the search refuted each within 
 
 The fixes for K12, K21 and K39 needed no change. The model has no floating IPs and no packet's fields, and any run may already get a term at any time.
 
-## Seen and left
-
-A booted run whose port has been away asks for its last life's ports. If that answer comes after its next term, it reserves the ports of the run's own flows, and one report then resumes none of them. They wait for all gateways.
+The same reading found [a booted run that waits on its own ports](booted-run-waits-on-its-own-ports.md).

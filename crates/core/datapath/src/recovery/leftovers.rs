@@ -60,7 +60,8 @@ impl Leftovers {
             (Scope::EarlierLives, false, NatKind::Source) if !is_own(&flow) => {
                 Some(flow.after_boot())
             }
-            (Scope::EarlierLives, false, NatKind::Source) => {
+            // A table that has forgotten its own flows would take those for leftovers. Its next term has fresh ranges.
+            (Scope::EarlierLives, false, NatKind::Source) if !table.past.has_forgotten => {
                 Some(flow.reservation(Side::Peer, NatKind::Source))
             }
             _ => None,

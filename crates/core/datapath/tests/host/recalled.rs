@@ -345,3 +345,31 @@ fn a_late_table_that_lacks_a_resumed_call_from_the_outside_does_not_end_it() {
         assert_eq!(world.server_speaks(&call), keeps_address);
     }
 }
+
+/// The gateway that is silent at the boot is the only one left after the fall back.
+#[test]
+fn a_late_answer_about_the_last_life_holds_up_no_stream_of_this_one() {
+    for delay in (0..1_000).step_by(100) {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.gateways[0].ignores_queries = true;
+        world.hosts[0].kill();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm);
+        world.wait(2_000);
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.edit(|cloud| cloud.prepare(vm, 2));
+        world.migrate(vm, 2);
+        world.send_rarp(vm);
+        world.gateways[1].is_dead = true;
+        world.fall_back(vm);
+        keep_sending(&mut world, vm);
+        world.wait(300);
+        world.edit(|cloud| cloud.roll_back(vm));
+        keep_sending(&mut world, vm);
+        world.wait(5_000 + delay);
+        world.gateways[0].ignores_queries = false;
+        keep_sending(&mut world, vm);
+        assert!(world.works(&stream), "{delay}");
+    }
+}
