@@ -124,15 +124,6 @@ impl Flow {
 }
 
 impl FlowTable {
-    /// Removes a member's flows that have been idle for their timeout. `seen` is known to the second, and a copy's may be older.
-    pub fn end_timed_out(&mut self, port_index: PortIndex, now: Time) {
-        let exact_since = self.exact_since(port_index);
-        self.retain(port_index, |it| {
-            let end = it.seen + it.proto.idle_limit(it.protocol()) + Millis(1_000);
-            !it.counts_as_open() || it.changed <= exact_since || now <= end
-        });
-    }
-
     /// Ends a flow that another member has taken. The guest may go on sending, so its tuple stays reserved.
     pub fn give_up(&mut self, found @ Found { flow, .. }: Found, now: Time) {
         self.remove(found);

@@ -354,12 +354,6 @@ impl Executor {
         }
     }
 
-    fn end_timed_out(&mut self, holder: Holder) {
-        if let Some(index) = self.view().holder(holder).map(|it| it.1.index()) {
-            self.flows.end_timed_out(index, self.now);
-        }
-    }
-
     /// Starts a member's count if it may, or goes on with it.
     pub(super) fn count(
         &mut self,
@@ -368,7 +362,6 @@ impl Executor {
         sink: &mut dyn Sink,
     ) {
         self.monitors.retry_at(listener.tenant, self.now + ASK_GAP);
-        self.end_timed_out(holder);
         let (host, now) = (self.view(), self.now);
         let Some((service, local)) = host.holder(holder) else { return };
         let open = host.connections_of(holder, service);
@@ -545,7 +538,6 @@ impl Executor {
         question: AskShare,
         version: Version,
     ) -> Option<HeldShare> {
-        self.end_timed_out((ObjectRef { tenant, id: question.listener }, question.to));
         let (host, holder) =
             (self.view(), (ObjectRef { tenant, id: question.listener }, question.to));
         if question.from == question.to {
