@@ -90,7 +90,12 @@ async fn a_new_server_takes_no_call_until_it_has_read_the_store_or_failed_to() {
     assert!(began.elapsed().as_secs_f64() > 2.5, "it did not wait for the store");
     assert_eq!(keyed(&api, "early").await.status, 503);
     site.etcd.resume().unwrap();
-    until(async || keyed(&api, "late").await.status == 201).await;
+    until(async || {
+        let reply = keyed(&api, "late").await;
+        println!("{:?}: {} {}", began.elapsed(), reply.status, reply.body);
+        reply.status == 201
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
