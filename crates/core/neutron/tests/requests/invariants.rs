@@ -112,6 +112,42 @@ fn a_member_finds_its_subnet_when_that_is_made_again() {
 }
 
 #[test]
+fn a_member_without_a_subnet_id_is_the_port_that_the_vips_routers_lead_to() {
+    let mut api = Api::new();
+    let Routed { subnet: front, router, .. } = api.routed("10.1.0.0/24");
+    let [(old, old_port), (new, new_port)] = [(); 2].map(|()| {
+        let network = api.create("network", json!({}));
+        let subnet = api.subnet(&network, "10.2.0.0/24");
+        let port = json!({"network_id": network, "fixed_ips": [{"ip_address": "10.2.0.9"}]});
+        (subnet, api.create("port", port))
+    });
+    let change = |api: &mut Api, verb: &str, subnet: &str| {
+        let line = format!("PUT routers/{router}/{verb}_router_interface");
+        api.ok(&line, json!({"subnet_id": subnet}));
+    };
+    let members = |api: &mut Api| [&old_port, &new_port].map(|it| api.sent(it).1.is_member);
+    change(&mut api, "add", &old);
+    let member = json!({"address": "10.2.0.9", "protocol_port": 80});
+    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [member]});
+    balancer(&mut api, json!({"vip_subnet_id": front, "pools": [pool]}));
+    assert_eq!(members(&mut api), [true, false]);
+
+    for (verb, subnet, expected) in [
+        ("remove", &old, [false, false]),
+        ("add", &new, [false, true]),
+        ("remove", &front, [false, false]),
+        ("add", &front, [false, true]),
+    ] {
+        change(&mut api, verb, subnet);
+        assert_eq!(members(&mut api), expected, "after {verb}");
+    }
+    for is_up in [false, true] {
+        api.ok(&format!("PUT routers/{router}"), json!({"router": {"admin_state_up": is_up}}));
+        assert_eq!(members(&mut api), [false, is_up]);
+    }
+}
+
+#[test]
 fn a_new_automatic_subnet_serves_only_its_service_types() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

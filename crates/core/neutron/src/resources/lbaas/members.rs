@@ -112,11 +112,10 @@ pub(super) fn find_subnet(
     named: Option<Id>,
     address: IpAddr,
 ) -> Result<Option<Id>> {
-    let balancer = tenant.get(pool).and_then(|it: &MemberPool| tenant.get(it.object.balancer));
-    let balancer: &Balancer = balancer.ok_or_else(Error::no_such_path)?;
+    let balancer = balancer_of(tenant, pool).ok_or_else(Error::no_such_path)?;
     let has_it =
         |id: &Id| tenant.get::<Subnet>(*id).is_some_and(|it| it.object.cidr.contains(&address));
-    let own = || [balancer.subnet].into_iter().chain(balancer.additional_subnet);
+    let own = || vip_subnets(balancer);
     let starts = || named.into_iter().chain(own());
     let mut routers = starts().flat_map(|it| tenant.routers_on(it));
     let found = starts()
@@ -158,6 +157,27 @@ pub(super) fn find_subnet(
         () => return Ok(Some(id)),
     };
     Err(unsupported(format_args!("the member {address}"), why))
+}
+
+/// Whether a member's subnet is the one that it names, or a VIP's, or joined to those by a router that is up.
+pub(super) fn is_in_reach(tenant: &Tenant, member: &Member) -> bool {
+    let model::Member { pool, address, .. } = member.object;
+    let Some((subnet, balancer)) = member.subnet.zip(balancer_of(tenant, pool)) else {
+        return false;
+    };
+    let starts = || member.named_subnet.into_iter().chain(vip_subnets(balancer));
+    let leads_there =
+        |router| tenant.connected_subnet(router, address.into()).is_some_and(|it| it.0 == subnet);
+    let mut routers = starts().flat_map(|it| tenant.routers_on(it));
+    starts().any(|it| it == subnet) || routers.any(|(id, it)| it.object.up && leads_there(id))
+}
+
+fn balancer_of(tenant: &Tenant, pool: Id) -> Option<&Balancer> {
+    tenant.get(tenant.get::<MemberPool>(pool)?.object.balancer)
+}
+
+fn vip_subnets(balancer: &Balancer) -> impl Iterator<Item = Id> {
+    [balancer.subnet].into_iter().chain(balancer.additional_subnet)
 }
 
 /// RFC 5737 and RFC 3849.

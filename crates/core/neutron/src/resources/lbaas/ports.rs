@@ -36,6 +36,11 @@ pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()>
             let members = [members_on(edit, id), children(edit, id, Kind::Member)];
             members.concat().into_iter().for_each(|it| resolve(edit, it));
         }
+        (Some(Resource::Router(old)), Some(Resource::Router(new)))
+            if old.object.up != new.object.up =>
+        {
+            members_adrift(edit).into_iter().for_each(|it| resolve(edit, it));
+        }
         (Some(Resource::Port(_)), _) | (_, Some(Resource::Port(_))) => {
             let old = old.and_then(Port::of);
             check_vip(edit, id, old)?;
@@ -114,10 +119,16 @@ fn members_near(tenant: &Tenant, id: Id, old: Option<&Port>) -> Vec<Id> {
         let keys = [ip.subnet, Member::NO_SUBNET].map(|it| Key::MemberAt(it, ip.address));
         members.extend(keys.into_iter().flat_map(|key| tenant.ids(key)));
     }
-    if new.is_some_and(|it| it.object.router.is_some()) {
-        members.extend(members_on(tenant, Member::NO_SUBNET));
+    if old.into_iter().chain(new).any(|it| it.object.router.is_some()) {
+        members.extend(members_adrift(tenant));
     }
     members
+}
+
+/// The members that may have gained or lost a port by a change of a router.
+fn members_adrift(tenant: &Tenant) -> Vec<Id> {
+    let is_adrift = |it: &Member| it.object.port.is_none() || !members::is_in_reach(tenant, it);
+    tenant.all::<Member>().filter(|(_, it)| is_adrift(it)).map(|it| it.0).collect()
 }
 
 fn members_on(tenant: &Tenant, subnet: Id) -> Vec<Id> {
@@ -130,9 +141,10 @@ pub(super) fn owner(tenant: &Tenant, project: &str, ip: FixedIp) -> Option<Id> {
     tenant.ids(Key::Address(ip.subnet, ip.address)).find(|&id| tenant.project_of(id) == project)
 }
 
-/// The port that has a member's address, unless that is a router's or a VIP's.
+/// The port that has a member's address, unless that is out of reach, a router's or a VIP's.
 pub fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
-    let ip = FixedIp { subnet: member.subnet?, address: member.object.address };
+    let subnet = member.subnet.filter(|_| members::is_in_reach(tenant, member))?;
+    let ip = FixedIp { subnet, address: member.object.address };
     owner(tenant, tenant.project_of(id), ip).filter(|&port| {
         tenant.get(port).is_some_and(|it: &Port| it.object.router.is_none())
             && children(tenant, port, Kind::Balancer).is_empty()
@@ -145,7 +157,7 @@ pub fn resolve(edit: &mut Edit<'_>, id: Id) {
     let exists = |&subnet: &Id| edit.get::<Subnet>(subnet).is_some();
     member.named_subnet = member.named_subnet.filter(exists);
     let model::Member { pool, address, .. } = member.object;
-    member.subnet = (member.subnet.filter(exists))
+    member.subnet = (member.subnet.filter(|it| exists(it) && members::is_in_reach(edit, &member)))
         .or_else(|| members::find_subnet(edit, pool, member.named_subnet, address).ok()?);
     let port = port_of(edit, id, &member);
     let old = std::mem::replace(&mut member.object.port, port);
