@@ -13,7 +13,7 @@ use crate::tables::{
 /// How many addresses an answer has at most.
 const MAX_ADDRESSES: usize = 128;
 
-/// A `dns_name` with more labels than this is found only without a domain. It bounds a lookup's work.
+/// A `dns_name` with more labels than this is found only in a domain that has no more. It bounds a lookup's work.
 const MAX_LABELS: usize = 8;
 
 /// So many of a network's router interfaces are asked where they lead.
@@ -85,8 +85,9 @@ impl<'a> Asker<'a> {
 
     /// A `dns_name` may have dots, so each dot may be where the domain begins.
     fn addresses_of(&self, whole: &str) -> Vec<IpAddr> {
-        let dots = whole.match_indices('.').take(MAX_LABELS);
-        let splits = dots.map(|(at, _)| (&whole[..at], &whole[at + 1..])).chain([(whole, "")]);
+        let middle = MAX_LABELS..whole.matches('.').count().saturating_sub(MAX_LABELS);
+        let dots = whole.match_indices('.').enumerate().filter(|(nth, _)| !middle.contains(nth));
+        let splits = dots.map(|(_, (at, _))| (&whole[..at], &whole[at + 1..])).chain([(whole, "")]);
         let mut each = splits.map(|(name, domain)| {
             let fits =
                 |it: &NamedPort| domain == &*it.domain || self.is_domain_of(it.network, domain);

@@ -7,13 +7,13 @@ use std::{
 };
 
 use foldhash::quality::FixedState;
-use meshgate_model::{Id, Network, Object, Port, TenantId};
+use meshgate_model::{Id, Network, Object, Port, TenantId, dns::PortName};
 use smallvec::SmallVec;
 
 /// How many ports with one name or address a lookup reads on the asker's network, and on the others.
 const MAX_NAMESAKES: usize = 64;
 
-/// A port that has a `dns_name`.
+/// A port that has a `dns_name` and an address.
 #[derive(Debug)]
 pub struct NamedPort {
     pub network: Id,
@@ -71,7 +71,8 @@ impl Names {
     }
 
     fn put_port(&mut self, id: Id, port: &Port) {
-        let Some(dns) = port.dns.as_deref().filter(|dns| !dns.name.is_empty()) else { return };
+        let has_name = |dns: &&PortName| !dns.name.is_empty() && !port.fixed_ips.is_empty();
+        let Some(dns) = port.dns.as_deref().filter(has_name) else { return };
         let named = NamedPort {
             network: port.network,
             guest: dns.guest,

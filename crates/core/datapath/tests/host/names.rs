@@ -45,6 +45,23 @@ fn a_name_stands_for_the_nearest_ports_that_have_it_and_never_for_another_tenant
 }
 
 #[test]
+fn a_port_without_an_address_hides_no_namesake() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let [near, _] = ["10.0.0.7", "10.0.1.7"].map(|it| boot_named(&mut world, 0, it, "db"));
+    world.edit(|cloud| cloud.port(near).fixed_ips.clear());
+    assert_eq!(ask(&world, vm, "db.cloud"), "Tenant 10.0.1.7");
+}
+
+#[test]
+fn a_name_of_many_labels_is_found_in_its_domain() {
+    let mut world = World::new();
+    let (vm, long) = (world.vm(0, "10.0.0.5"), ["a"; 100].join("."));
+    boot_named(&mut world, 0, "10.0.0.7", &long);
+    assert_eq!(ask(&world, vm, &format!("{long}.cloud")), "Tenant 10.0.0.7");
+}
+
+#[test]
 fn only_names_and_addresses_that_may_be_outside_are_left_to_a_forwarder() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
