@@ -103,7 +103,7 @@ pub trait Site {
         meshgate_model::dns::DEFAULT_DOMAIN
     }
 
-    /// Where clients reach this API, without `/v2.0`, for links.
+    /// Where clients reach this API, with its version, for links.
     fn base_url(&self) -> String;
 }
 

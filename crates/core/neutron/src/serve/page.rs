@@ -145,6 +145,6 @@ fn link(reader: Reader<'_>, path: &str, relation: &str, marker: Option<ObjectRef
     );
     markers.dedup();
     let query = reader.request.query.for_page(markers, relation == "previous");
-    let href = format!("{}/v2.0/{path}?{query}", reader.cloud.base_url());
+    let href = format!("{}/{path}?{query}", reader.cloud.base_url());
     json!({"rel": relation, "href": href})
 }

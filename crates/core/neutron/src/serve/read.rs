@@ -99,7 +99,7 @@ impl<'a> Reader<'a> {
 
     fn index(self) -> Response {
         let describe = |collection: &Collection| {
-            let href = format!("{}/v2.0/{}", self.cloud.base_url(), collection.path);
+            let href = format!("{}/{}", self.cloud.base_url(), collection.path);
             json!({
                 "collection": collection.plural,
                 "links": [{"rel": "self", "href": href}],

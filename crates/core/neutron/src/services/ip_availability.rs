@@ -12,7 +12,7 @@ use crate::{
     http::{Method, Result},
     resources::networks::NETWORKS,
     state::{
-        Network, Subnet,
+        Key, Network, Router, Subnet,
         numbers::{number_of, size_of_range},
     },
 };
@@ -128,6 +128,13 @@ fn ip_version(subnet: &Subnet) -> u8 {
     if matches!(subnet.object.cidr, IpNet::V4(_)) { 4 } else { 6 }
 }
 
+/// What the routers of all tenants have of an external IPv6 subnet.
+fn routers_addresses(cloud: &dyn Cloud, subnet: ObjectRef) -> Vec<IpAddr> {
+    let tenants = cloud.tenants();
+    let routers = tenants.iter().flat_map(|it| it.find::<Router>(Key::PartOf(subnet)));
+    routers.filter_map(|(_, it)| Some(it.ipv6_address?.address)).collect()
+}
+
 fn show(
     cloud: &dyn Cloud,
     tenant: &Tenant,
@@ -142,6 +149,10 @@ fn show(
                 .into_iter()
                 .map(IpAddr::V4)
                 .collect(),
+            _ if network.external => {
+                let routers = routers_addresses(cloud, tenant.object_ref(id));
+                tenant.addresses_on(id).chain(routers).collect()
+            }
             _ => tenant.addresses_on(id).collect(),
         };
         let counts = Counts::of(subnet, &used);

@@ -69,6 +69,23 @@ fn free_addresses_are_counted_for_the_ip_version_that_is_asked_for() {
 }
 
 #[test]
+fn a_routers_ipv6_address_counts_as_used() {
+    let mut api = Api::new();
+    let network = api.sign_in("admin").create("network", json!({"router:external": true}));
+    api.create(
+        "subnet",
+        json!({"network_id": network, "cidr": "2001:db8:a::/120", "ip_version": 6}),
+    );
+    api.port(&network);
+    for project in ["alice", "bob"] {
+        let router = json!({"external_gateway_info": {"network_id": network}});
+        api.sign_in(project).create("router", router);
+    }
+    let shown = api.sign_in("admin").get(&format!("network-ip-availabilities/{network}"));
+    assert_eq!(shown["network_ip_availability"]["used_ips"], 3);
+}
+
+#[test]
 fn an_empty_domain_name_is_passed_on_to_withhold_the_domain() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

@@ -69,7 +69,7 @@ impl meshgate_neutron::Site for Memory {
     }
 
     fn base_url(&self) -> String {
-        "http://api".into()
+        "http://api/v2.0".into()
     }
 }
 

@@ -6,15 +6,21 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     extract::{Request, State},
+    http::Uri,
     routing::{any, get},
 };
 use meshgate_neutron::Error;
 use serde_json::{Value, json};
 
-use super::{Reply, Server, discovery::Root, networking};
+use super::{
+    Reply, Server,
+    discovery::Root,
+    networking::{self, Mount},
+};
 
 /// What follows the server's own URL in the catalog.
 pub const PATH: &str = "/load-balancer";
+const MOUNTS: [&str; 2] = ["/load-balancer/v2", "/load-balancer/v2.0"];
 
 /// Clients choose what to ask for by this. Octavia's later versions add nothing that Meshgate has.
 const NEWEST_MINOR: u8 = 16;
@@ -36,14 +42,14 @@ async fn versions(Root(root): Root) -> Json<Value> {
 }
 
 async fn handle(server: State<Arc<Server>>, mut request: Request) -> Reply {
-    let mut reply =
-        match request.uri().path_and_query().and_then(|it| inner_path(it.as_str())?.parse().ok()) {
-            Some(uri) => {
-                *request.uri_mut() = uri;
-                networking::handle(server, request).await.unwrap_or_else(|refusal| refusal)
-            }
-            None => Error::no_such_path().into(),
-        };
+    let mut reply = match request.uri().path_and_query().and_then(|it| inner_uri(it.as_str())) {
+        Some((mount, uri)) => {
+            *request.uri_mut() = uri;
+            request.extensions_mut().insert(mount);
+            networking::handle(server, request).await.unwrap_or_else(|refusal| refusal)
+        }
+        None => Error::no_such_path().into(),
+    };
     let response = &mut reply.0.response;
     if !response.is_success() {
         let error: Value = serde_json::from_slice(&response.body).unwrap_or_default();
@@ -54,11 +60,11 @@ async fn handle(server: State<Arc<Server>>, mut request: Request) -> Reply {
     reply
 }
 
-fn inner_path(path: &str) -> Option<String> {
-    let rest = path.strip_prefix(PATH)?;
-    let rest = rest.strip_prefix("/v2/").or(rest.strip_prefix("/v2.0/"))?;
+fn inner_uri(path: &str) -> Option<(Mount, Uri)> {
+    let rest_after = |mount| Some((Mount(mount), path.strip_prefix(mount)?.strip_prefix('/')?));
+    let (mount, rest) = MOUNTS.into_iter().find_map(rest_after)?;
     // Octavia serves each collection with and without this, and Terraform leaves it out for quotas.
     let prefix =
         if rest.starts_with("lbaas/") || rest.starts_with("octavia/") { "" } else { "lbaas/" };
-    Some(format!("/v2.0/{prefix}{rest}"))
+    Some((mount, format!("/v2.0/{prefix}{rest}").parse().ok()?))
 }

@@ -243,6 +243,23 @@ async fn octavias_paths_work_without_their_lbaas_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lists_links_stay_in_the_service_that_was_asked() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    for project in ["a", "b"] {
+        let request = api.request("admin", Method::PUT, &format!("/v2.0/lbaas/quotas/{project}"));
+        assert!(send(request.json(&json!({"quota": {"listener": 7}}))).await.status < 300);
+    }
+    for root in ["/v2.0", "/load-balancer/v2", "/load-balancer/v2.0"] {
+        let first = format!("{root}/lbaas/quotas?limit=1");
+        let links = api.get("admin", &first).await.body["quotas_links"].take();
+        let next = links[0]["href"].as_str().unwrap().trim_start_matches(&api.url);
+        assert!(next.starts_with(&first), "{next}");
+        assert_eq!(api.get("admin", next).await.body["quotas"].as_array().unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_wait_includes_the_copies_that_a_dead_server_has_left_stale() {
     use meshgate_model::{Change, Head, Id, ObjectRef, Outcome, TenantId, Transaction, Version};
     use meshgate_neutron::{Resource, state::GroupCopy};
