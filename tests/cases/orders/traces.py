@@ -6,6 +6,7 @@ inbound:  one of two gateways is rebooting during a restore, and so is out of se
 outbound: the gateway that an idle host has used last is dead. In the control the other one is.
 migrated: a guest has resumed on the host of its prepared binding. In the control that is activated.
 unplugged: a host's device for a provider network is down. In the control it is up.
+pulled:   the same device is up, but has no carrier.
 """
 
 import sys
@@ -72,13 +73,13 @@ def migrated():
     return verdict(lab, guest, OUTSIDE)
 
 
-def unplugged():
+def unplugged(unplug=("ip link set eth1 down", "h0")):
     lab = Lab(hosts=1, cable=["h0"])
     network = lab.provider("red", "172.21.0.0/24", allocation_pools=[{"start": "172.21.0.10", "end": "172.21.0.99"}])
     guest, machine = lab.vm("red", network, "h0"), lab.machine("machine", "172.21.0.200")
     require(lambda: send(guest, machine), "a datagram to the machine")
     if not CONTROL:
-        sh("ip link set eth1 down", "h0")
+        sh(*unplug)
     time.sleep(5)
     trace, arrived = lab.run(f"trace {guest.port} {machine.ip} --udp 7000"), len(send(guest, machine, 10, port=7000))
     drops = [it for it in lab.cloud.health("h0", path="/metrics")[1].splitlines() if "no_physical_network" in it]
@@ -87,6 +88,10 @@ def unplugged():
         f"{arrived} of 10 arrive; the trace ends with {trace.stdout.splitlines()[-1:]}; "
         f"status has the problems {lab.problems()}; the port is {lab.guests.status(guest)}; the host counts {drops}"
     )
+
+
+def pulled():
+    return unplugged(("ip link set to-h0 down", "hubs"))
 
 
 tools.main(globals()[sys.argv[1]])

@@ -83,10 +83,12 @@ impl PhysicalDevices {
 
     /// How many devices are down, gone or without a carrier.
     pub fn missing(&self) -> usize {
-        let link = |name| self.kernel.as_ref()?.link_named(name);
-        let all = self.names.iter().zip(&self.devices);
-        all.filter(|(name, it)| it.1.is_none() || link(&name.1).is_some_and(|it| !it.has_carrier))
-            .count()
+        (0..self.devices.len()).filter(|&at| self.is_missing(at)).count()
+    }
+
+    fn is_missing(&self, at: usize) -> bool {
+        let link = || self.kernel.as_ref()?.link_named(&self.names[at].1);
+        self.devices[at].1.is_none() || link().is_some_and(|it| !it.has_carrier)
     }
 
     pub fn on_timer(&mut self, now: Duration) {
@@ -119,8 +121,10 @@ impl PhysicalDevices {
 
     /// Ends a trace that uses this wire in a drop, if its device is missing.
     pub fn check_trace(&self, wire: Wire, trace: &mut Trace) {
-        if self.file(wire.network).is_none() {
-            let detail = "this host's device for the physical network is down or gone".to_owned();
+        let at = self.devices.iter().position(|it| it.0 == wire.network);
+        if at.is_none_or(|at| self.is_missing(at)) {
+            let detail =
+                "this host's device for the physical network is down, unplugged or gone".to_owned();
             trace.steps.push(TraceStep { stage: "device".into(), detail, object: None });
             let reason = DropReason::NoPhysicalNetwork.name().to_owned();
             trace.outcome = TraceOutcome::Dropped { reason };
