@@ -132,13 +132,13 @@ fn outside_names_are_forwarded_by_udp_and_tcp_and_questions_about_the_underlay_a
     eventually("the status says so", || site.problems().contains("--dns-forwarders: host-0"));
 }
 
-/// What a distribution's script does with a lease, but with a `resolv.conf` of the test's.
+/// What a distribution's script does with a lease, but with a `resolv.conf` of the test's. Like CirrOS's, it adds no on-link route.
 const DHCLIENT_SCRIPT: &str = r#"#!/bin/sh -e
 [ "$reason" = BOUND ] || exit 0
 ip address add "$new_ip_address/$new_subnet_mask" dev eth0
 printf 'search %s\nnameserver %s\n' "$new_domain_name" "$new_domain_name_servers" > "$0.resolv"
 set -- $new_routes
-while [ "$1" = 32 ]; do ip route add "$2.$3.$4.$5" via "$6.$7.$8.$9"; shift 9; done
+while [ $# != 0 ]; do [ "$6" = 0 ] || ip route add "$2.$3.$4.$5/$1" via "$6.$7.$8.$9"; shift 9; done
 "#;
 
 const DHCLIENT_CONFIG: &str = "

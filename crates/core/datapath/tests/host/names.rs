@@ -228,6 +228,30 @@ fn a_lease_with_a_gateway_leads_to_the_hosts_services_by_no_next_hop() {
 }
 
 #[test]
+fn a_lease_without_a_gateway_does_so_too_and_has_a_wider_route_for_clients_that_cannot() {
+    let mut world = World::dual_stack();
+    world.remove_interfaces();
+    let vm = world.vm(0, "10.0.0.5");
+    let subnet = world.cloud.read(vm).fixed_ips[0].subnet;
+    world.edit_subnet(subnet, |it| it.gateway = None);
+    world.hosts[0].has_proxy = true;
+    world.restart(0, Disk::Kept);
+    let mac = world.mac(vm);
+    let discover = Packet::dhcp_discover(mac).bytes();
+    world.emit(
+        vm,
+        &meshgate_testkit::ethernet_frame(mac, meshgate_model::Mac::BROADCAST, &discover),
+    );
+    let routes = [
+        [30, 169, 254, 169, 252, 10, 0, 0, 1],
+        [32, 169, 254, 169, 254, 0, 0, 0, 0],
+        [32, 169, 254, 169, 253, 0, 0, 0, 0],
+    ];
+    let offer = world.frames_at(vm).next().unwrap();
+    assert!(offer.windows(27).any(|it| it == routes.as_flattened()));
+}
+
+#[test]
 fn a_guest_without_dhcp_or_a_router_finds_the_next_hop_of_its_default_route() {
     let mut world = World::dual_stack();
     world.remove_interfaces();

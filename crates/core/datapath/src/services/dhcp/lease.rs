@@ -169,17 +169,23 @@ impl<'a> Lease<'a> {
         self.defaults.own_domain.or_else(of_cloud).unwrap_or_default()
     }
 
-    /// The subnet's routes, and one to each of the host's services. The host answers ARP for their next hop.
+    /// The subnet's routes, and an on-link one to each of the host's services, which depends on no other address.
     fn listed_routes(&self) -> Vec<Route> {
         let has_own_router = self.own(option::ROUTER).is_some();
         let given = self.subnet.host_routes.iter().filter(|it| !(has_own_router && is_default(it)));
-        // An on-link route depends on no other address. But CirrOS cannot add one, and needs its default route then.
-        let is_on_link = self.defaults.is_bridged || self.routers().first() == Some(&self.server);
-        let nexthop = if is_on_link { Ipv4Addr::UNSPECIFIED } else { self.server };
-        let services = [METADATA.0, RESOLVER.0].map(|it| IpNet::from(IpAddr::V4(it))).into_iter();
-        let services = services
-            .filter(|&it| self.defaults.has_proxy && given.clone().all(|own| own.destination != it))
-            .map(|destination| Route { destination, nexthop: nexthop.into() });
+        // CirrOS cannot add those. Unless its default route leads by the server, a wider one does.
+        let needs_hop = !self.defaults.is_bridged && self.routers().first() != Some(&self.server);
+        let wider =
+            needs_hop.then(|| (IpNet::new_assert(METADATA.0.into(), 30).trunc(), self.server));
+        let on_link =
+            [METADATA.0, RESOLVER.0].map(|it| (IpAddr::V4(it).into(), Ipv4Addr::UNSPECIFIED));
+        let services = wider
+            .into_iter()
+            .chain(on_link)
+            .filter(|it| {
+                self.defaults.has_proxy && given.clone().all(|own| own.destination != it.0)
+            })
+            .map(|(destination, nexthop)| Route { destination, nexthop: nexthop.into() });
         given.clone().copied().chain(services).collect()
     }
 
