@@ -2,7 +2,7 @@
 
 use meshgate_model::Id;
 use meshgate_wire::{
-    packet::{FlowKey, Ip, PacketMeta},
+    packet::{FlowKey, Ip, PacketMeta, Transport},
     tunnel::{BetweenHosts, Objection},
 };
 
@@ -69,6 +69,12 @@ impl View<'_> {
             (_, Some(BetweenHosts::FromMember)) => self.member_of(flow?)?.0.balancer.port,
             _ => self.id,
         };
+        // A route may still lead there. Only a first fragment has a flow that shows its real destination.
+        if meta.transport != Transport::LaterFragment
+            && !self.tenant.may_have(receiver, key.destination)
+        {
+            return Some(Objection::Wholly);
+        }
         let groups = self.tenant.groups_of(receiver.id(), sender, key.source);
         let rules = (Firewall::of(self.tenant, receiver), receiver.is_stateless());
         let packet = (&key, meta.transport);

@@ -188,6 +188,11 @@ impl Topology {
         self.tables.has_trusting_middlebox(rules, ends, service)
     }
 
+    /// Whether port security keeps a port from receiving for an address.
+    pub fn lacks(&self, port: Id, address: IpAddr) -> bool {
+        self.ports().get(port).is_some_and(|it| !self.tables.may_have(it, address))
+    }
+
     /// The port that has a routed IPv6 address, as a fixed or virtual IP.
     pub fn addressee(&self, address: IpAddr) -> Option<PortEntry<'_>> {
         Some(self.ports().exact_owner(self.tables.routed_network(address)?, address)?.0)

@@ -367,3 +367,33 @@ fn a_new_subnet_stops_no_flow_through_a_cut_off_middlebox_to_those_who_admit_any
     site.world.last_port = first_port;
     assert_eq!(site.reach(FORGED), [true; 4]);
 }
+
+#[test]
+fn a_middlebox_whose_host_has_missed_the_loss_of_its_pairs_gets_no_open_flow_of_the_outside() {
+    for loses_pairs in [false, true] {
+        let mut site = Site::new(|_| ());
+        let (first, first_port) = (site.middleboxes[0], site.world.last_port);
+        assert_eq!(site.reach(HONEST), [true; 4]);
+        site.world.cut(1, true);
+        site.world.edit(|cloud| {
+            cloud.allow_pair(first, "10.96.0.0/24");
+            cloud.commit();
+            let pairs = &mut cloud.port(first).address_pairs;
+            pairs.retain(|it| (it.cidr.prefix_len() == 0) != loses_pairs);
+        });
+        let ways =
+            [ip("198.19.0.2").into(), six("10.0.0.5"), ip("198.19.0.1").into(), six("10.0.0.100")];
+        let arrives = [0, 1, 2, 3].map(|at| {
+            let (world, called): (_, IpAddr) = (&mut site.world, ways[at]);
+            let source = HONEST[usize::from(called.is_ipv6())].parse().unwrap();
+            let from = SocketAddr::new(source, first_port + 1 + at as u16).to_string();
+            let to = SocketAddr::new(called, 80).to_string();
+            world.forget_frames();
+            world.inject(Party::Outside, &udp_frame((MACHINE, MACHINE), &from, &to, b"call")[14..]);
+            world.settle();
+            world.frames_at(first).any(|it| it.ends_with(b"call"))
+        });
+        assert_eq!(arrives[1], !loses_pairs);
+        assert!(!loses_pairs || arrives == [false; 4], "{arrives:?}");
+    }
+}

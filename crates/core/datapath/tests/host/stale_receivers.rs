@@ -85,6 +85,26 @@ fn a_flow_that_is_open_at_a_stale_host_ends_with_its_rule() {
 }
 
 #[test]
+fn a_flow_that_is_open_at_a_stale_host_ends_with_its_pair() {
+    for protocol in [TCP, UDP] {
+        let mut world = World::new();
+        let (client, hop) = (world.vm(1, "10.0.1.5"), world.vm(0, "10.0.0.6"));
+        world.edit(|cloud| {
+            cloud.allow_pair(hop, "10.50.0.0/24");
+            cloud.allow_pair(hop, "10.50.1.0/24");
+            cloud.route(ROUTER, "10.50.0.0/16", "10.0.0.6");
+        });
+        let open = ["10.0.0.6:7", "10.50.0.1:7", "10.50.1.1:7"]
+            .map(|to| world.connect(client, to, protocol).unwrap());
+        world.cut(0, true);
+        world.edit(|cloud| cloud.port(hop).address_pairs.truncate(1));
+        for _ in 0..2 {
+            assert_eq!(open.each_ref().map(|it| world.client_speaks(it)), [true, true, false]);
+        }
+    }
+}
+
+#[test]
 fn a_call_from_the_outside_waits_for_a_new_route_to_a_middlebox() {
     for length in [9, 1_372] {
         let (mut world, middlebox) = cut_off(false);

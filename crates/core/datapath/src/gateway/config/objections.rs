@@ -127,7 +127,16 @@ impl Config {
         };
         let mtu = topology.mtu(port.network);
         let refusal = || {
-            if way == WayIn::Down || mtu.is_none() {
+            let lacks_pair = || match private {
+                Some(PrivateEnd::Only(it)) => !port.may_have(*it.ip()),
+                _ => {
+                    member.is_none()
+                        && has_ports
+                        && key.destination.is_ipv6()
+                        && topology.lacks(to.id, key.destination)
+                }
+            };
+            if way == WayIn::Down || mtu.is_none() || lacks_pair() {
                 return Some(Objection::Wholly);
             }
             let from = can_judge.then_some(RemoteEndpoint { address: key.source, groups })?;
