@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A subnet has no gateway_ip. A VM without port security announces its first address, and is stopped. A neighbour then reboots.
 
-In the control that address is the subnet's gateway_ip.
+In the control that address is the subnet's gateway_ip. With `cirros`, the neighbour then adds no on-link route.
 """
 
 import os
@@ -34,10 +34,12 @@ def case():
     lab.guests._remove_device(appliance, appliance.host)
     lab.guests.boot(web, web.host)
     take_lease(web)
+    if "cirros" in sys.argv:
+        sh("ip route flush root 169.254.0.0/16 scope link", web.ns)
     began, first = time.monotonic(), served(web)
     while served(web) != ("200", [web.ip]) and time.monotonic() - began < 40:
         pass
-    waited, route = time.monotonic() - began, sh("ip route show 169.254.169.254", web.ns).strip()
+    waited, route = time.monotonic() - began, sh("ip route show match 169.254.169.254", web.ns).strip()
     return waited > 5, f"metadata and DNS gave {first}, and after {waited:.0f} s {served(web)}; {route}"
 
 
