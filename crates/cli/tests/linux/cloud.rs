@@ -94,7 +94,21 @@ impl Cloud {
             fleet,
             dir,
         };
+        cloud.await_dates();
         Some(cloud)
+    }
+
+    /// An agent that has just booted drops the first packets of sessions that it cannot tell from replayed ones.
+    fn await_dates(&self) {
+        for agent in self.agents() {
+            let is_ready = |counters: Value| counters["gauges"]["sessions_dated"] != 0;
+            eventually("it can date sessions", || self.counters(agent).is_some_and(is_ready));
+        }
+    }
+
+    fn agents(&self) -> impl Iterator<Item = &'static str> {
+        let processes = self.manifest["processes"].as_array().unwrap();
+        AGENTS.into_iter().filter(|it| processes.iter().any(|process| process["name"] == *it))
     }
 
     /// A TUN has no carrier while its gateway is dead, and the kernel then takes the other.
@@ -225,8 +239,7 @@ impl Cloud {
             let log = fs::read_to_string(self.dir.path().join(format!("logs/{agent}-again.log")));
             eprintln!("{agent} last said {:?}", log.unwrap_or_default().lines().last());
         }
-        let processes = self.manifest["processes"].as_array().unwrap();
-        for agent in AGENTS.into_iter().filter(|it| processes.iter().any(|p| p["name"] == *it)) {
+        for agent in self.agents() {
             let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
             drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));
             eprintln!("{agent} dropped {drops}");

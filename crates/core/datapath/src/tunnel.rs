@@ -3,9 +3,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{HostRef, TenantId};
-use meshgate_wire::tunnel::{
-    BadTunnel, Endpoint, HEADER_BYTES, Header, Kind, Outgoing, Recipient, Refusal, Sealed,
-    TenantKeys,
+use meshgate_wire::{
+    admin::Counters,
+    tunnel::{
+        BadTunnel, Endpoint, HEADER_BYTES, Header, Kind, Outgoing, Recipient, Refusal, Sealed,
+        TenantKeys,
+    },
 };
 
 use crate::{DropReason, overload::Admission, time::Millis};
@@ -91,6 +94,11 @@ pub fn accept(
         endpoint.seal(to, keys, &header, owed.payload(), now).map(&mut reply)?;
     }
     verdict
+}
+
+pub fn report(endpoint: &Endpoint, report: &mut Counters) {
+    let help = "1 once the store has confirmed a revision, by which it tells new sessions from replayed ones";
+    report.gauge("sessions_dated", help, endpoint.peers.has_heard_store().into());
 }
 
 impl From<BadTunnel> for DropReason {

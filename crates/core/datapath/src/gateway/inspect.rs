@@ -55,6 +55,7 @@ impl Gateway {
         );
         let help = "Times that it withdrew because it was slower than the other gateways";
         report.counter("slow_withdrawals", help, self.slowness.withdrawals);
+        crate::tunnel::report(&self.endpoint, &mut report);
         let mut gauge = |name, help, level: usize| report.gauge(name, help, level as u64);
         gauge("known_ports", "Ports in this agent's config", self.config.port_count());
         gauge(
