@@ -14,7 +14,10 @@ use crate::{
     access::Operation,
     directory,
     http::{Field, Result},
-    state::{Access, Key, Network, Pool, PublicAddress, Resource, Subnet},
+    state::{
+        Access, Key, Network, Pool, Port, PublicAddress, Resource, Subnet,
+        numbers::{address_at, number_of},
+    },
 };
 
 /// Whether this is an external network, or a subnet of one.
@@ -35,6 +38,31 @@ pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
         siblings.flat_map(|(_, sibling)| &sibling.pools).filter_map(Pool::ipv4).collect();
     let pools = subnet.pools.iter().filter_map(Pool::ipv4).collect();
     Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
+}
+
+/// A subnet's pools without the addresses at which its owner tells guests of a server. Those are given only by name.
+fn drawn_from(owner: &Tenant, subnet: Id) -> Vec<Pool> {
+    let mut parts = Vec::new();
+    for pool in owner.get::<Subnet>(subnet).into_iter().flat_map(|it| &it.pools) {
+        let part = |start, end| {
+            let (start, end) = (address_at(start, pool.start)?, address_at(end, pool.start)?);
+            (start <= end).then_some(Pool { start, end })
+        };
+        let mut from = Some(number_of(pool.start));
+        // A random draw from a vast IPv6 pool meets none, and would begin in its first part.
+        let is_vast = number_of(pool.end) - number_of(pool.start) > u32::MAX.into();
+        let named = owner.scan(Key::Server(pool.start)..=Key::Server(pool.end));
+        for (key, id) in named.take_while(|_| !is_vast) {
+            let guest = owner.get(id).and_then(|it: &Port| it.object.project().guest());
+            if let (Key::Server(address), None) = (key, guest) {
+                let named = number_of(address);
+                parts.extend(from.zip(named.checked_sub(1)).and_then(|it| part(it.0, it.1)));
+                from = named.checked_add(1);
+            }
+        }
+        parts.extend(from.and_then(|it| part(it, number_of(pool.end))));
+    }
+    parts
 }
 
 /// An external network.
@@ -180,7 +208,7 @@ impl External {
         }
         let request = Ipv6Request {
             subnet: self.owner.object_ref(subnet),
-            pools: self.owner.get::<Subnet>(subnet).map_or(&[], |it| &it.pools),
+            pools: &drawn_from(&self.owner, subnet),
             wanted,
             holder: edit.object_ref(holder),
             project: directory::tenant_id(project),
@@ -287,7 +315,11 @@ impl External {
                 return Err(outside_pools(address.into()));
             }
         }
-        Ok(ids.into_iter().filter_map(|id| subnet(&self.owner, id)).collect())
+        let drawable = |id| {
+            let pools = drawn_from(&self.owner, id).iter().filter_map(Pool::ipv4).collect();
+            Some(PublicSubnet { pools, ..subnet(&self.owner, id)? })
+        };
+        Ok(ids.into_iter().filter_map(drawable).collect())
     }
 }
 

@@ -12,6 +12,9 @@ use smallvec::{SmallVec, smallvec};
 
 use super::{Kind, Port, Resource};
 
+/// So many addresses of a port's DHCP options count, so that a few ports cannot keep a whole pool from others.
+const MAX_SERVERS: usize = 16;
+
 /// A way to find resources. Those that hold a digest can collide, so check what they find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
@@ -28,6 +31,8 @@ pub enum Key {
     Paired(Id, IpAddr),
     /// The routers that have a route by way of this address.
     NextHop(IpAddr),
+    /// The subnets and the ports whose guests are told of a server or a next hop at this address.
+    Server(IpAddr),
     /// The port with this MAC on this network.
     Mac(Id, Mac),
     /// The interface of this router that has this address.
@@ -151,6 +156,9 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
             keys.extend((!subnet.service_types.is_empty()).then_some(Key::Reserved(network)));
+            let next_hops = subnet.object.host_routes.iter().map(|it| it.nexthop);
+            let servers = subnet.object.dns.iter().copied().chain(next_hops);
+            keys.extend(BTreeSet::from_iter(servers.map(Key::Server)));
             keys.extend(subnet.shared_origin.map(Key::PartOf));
             for parent in std::iter::once(network).chain(subnet.origin) {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);
@@ -268,6 +276,10 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend(object.groups.iter().chain(unenforced).map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
     keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
+    let options = port.dhcp_options.iter().chain(&port.dhcpv6_options);
+    let items = options.flat_map(|it| it.value.split(','));
+    let servers = items.filter_map(|it| it.trim().trim_matches(['[', ']']).parse().ok());
+    keys.extend(BTreeSet::from_iter(servers.take(MAX_SERVERS).map(Key::Server)));
     for range in object.detail.iter().flat_map(|detail| &detail.ranges) {
         keys.push(nat_ports(range));
         if !keys.contains(&Key::RangeOn(range.router)) {

@@ -247,6 +247,41 @@ fn no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names() {
 }
 
 #[test]
+fn no_project_is_given_an_address_that_another_subnet_or_anothers_dhcp_option_names() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let other = json!({"cidr": "10.1.0.0/24", "ip_version": 4, "dns_nameservers": ["10.0.0.2"]});
+    let (elsewhere, _) = &shared(rig, other);
+    let options = [
+        ("admin", elsewhere, "dns-server", "10.0.0.3, 10.0.0.3"),
+        ("red", network, "classless-static-route", "10.9.0.0/16,10.0.0.5"),
+        ("red", elsewhere, "router", "10.0.0.6"),
+    ];
+    for (project, network, name, value) in options {
+        let port = json!({"project_id": project, "network_id": network,
+            "extra_dhcp_opts": [{"opt_name": name, "opt_value": value}]});
+        assert_eq!(run(rig, post("admin", "port", port)).0, 201);
+    }
+    assert_eq!(["green", "red"].map(|it| vm(rig, it, network).1), ["10.0.0.6", "10.0.0.5"]);
+}
+
+#[test]
+fn no_project_is_given_the_public_address_of_a_name_server() {
+    let rig = &mut start();
+    let network = &rig.create("admin", "network", json!({"router:external": true, "shared": true}));
+    let subnet = json!({"network_id": network, "cidr": "198.19.0.0/29", "ip_version": 4,
+        "dns_nameservers": ["198.19.0.2", "198.19.0.4", "198.19.0.6", "198.20.0.1"]});
+    rig.create("admin", "subnet", subnet);
+    let floating = || post("admin", "floatingip", json!({"floating_network_id": network}));
+    let mut drawn =
+        [vm(rig, "red", network).1, run(rig, floating()).1["floating_ip_address"].take()];
+    drawn.sort_by_key(Value::to_string);
+    assert_eq!(drawn, ["198.19.0.3", "198.19.0.5"]);
+    assert_eq!(run(rig, floating()).0, 409);
+    assert_eq!(run(rig, port("admin", network, Some(&json!("198.19.0.4")))).0, 201);
+}
+
+#[test]
 fn a_balancers_address_waits_for_every_host_of_its_tenant() {
     let rig = &mut start();
     let (network, subnet) = &shared(rig, private());

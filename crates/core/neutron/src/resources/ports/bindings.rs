@@ -63,7 +63,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
         let message = format!("Binding for port {} on host {name} already exists.", edit.uuid(id));
         return Err(Error::conflict("PortBindingAlreadyExists", message));
     }
-    placement::require_fit_host(edit, &port, &name, host)?;
+    placement::require_fit_new_host(edit, &port, &name, host)?;
     if port.object.binding.is_none() {
         port.active.profile = profile;
         placement::bind(edit, &mut port, name.clone(), host);

@@ -86,9 +86,11 @@ pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
 pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
     let is_known = port.object.placed_on().any(|placed| placed == host.id)
         || port.inactive.iter().any(|binding| binding.host == name);
-    if is_known {
-        return Ok(());
-    }
+    if is_known { Ok(()) } else { require_fit_new_host(edit, port, name, host) }
+}
+
+/// The same for a binding that is made anew, whatever an earlier move has left on that host.
+pub fn require_fit_new_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
     require_on_host(edit, port.object.network, name, host.id)?;
     for subport in super::subports::of(edit, port).iter().filter_map(|&it| edit.get::<Port>(it)) {
         require_on_host(edit, subport.object.network, name, host.id)?;
