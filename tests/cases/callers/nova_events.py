@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Events for Nova. Cases: maintenance, network_up. A listener answers in Nova's place."""
+"""Events for Nova. Cases: maintenance, network_up, other_owner. A listener answers in Nova's place."""
 
 import http.server
 import json
@@ -18,7 +18,7 @@ FLAGS = {"api": f"--nova-url http://10.0.0.254:8774/v2.1 --nova-auth {WORK}/nova
 class Front(http.server.BaseHTTPRequestHandler):
     """Nova behind a proxy. While Nova is away, the proxy sends callers to a status page, as HAProxy's `errorloc` does."""
 
-    is_away, taken, tokens_at_page = False, [], []
+    is_away, is_hiding, taken, tokens_at_page = False, False, [], []
 
     def reply(self, status, body=b"", **headers):
         self.send_response(status)
@@ -30,7 +30,13 @@ class Front(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         events = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["events"]
         if Front.is_away:
-            return self.reply(503) if rig.CONTROL else self.reply(302, Location="http://10.0.0.254:8080/maintenance.html")
+            return (
+                self.reply(503) if rig.CONTROL else self.reply(302, Location="http://10.0.0.254:8080/maintenance.html")
+            )
+        if Front.is_hiding:
+            return self.reply(
+                207, json.dumps({"events": [it | {"code": 404, "status": "failed"} for it in events]}).encode()
+            )
         Front.taken += [(it["name"], it["tag"]) for it in events]
         self.reply(200, json.dumps({"events": [it | {"code": 200} for it in events]}).encode())
 
@@ -49,7 +55,9 @@ def begin():
     network = lab.network(OWNER, "10.7.1.0/24", lab.router(OWNER))
 
     def port():
-        return lab.api.create(OWNER, "port", network_id=network.id, device_id=str(uuid.uuid4()), device_owner="compute:nova")
+        return lab.api.create(
+            OWNER, "port", network_id=network.id, device_id=str(uuid.uuid4()), device_owner="compute:nova"
+        )
 
     return lab, network, port
 
@@ -64,12 +72,21 @@ def maintenance():
     lab.boot(started, "h0")
     time.sleep(3)
     Front.is_away = False
-    due = {("network-vif-deleted", deleted["id"]), ("network-changed", changed["id"]), ("network-vif-plugged", started["id"])}
+    due = {
+        ("network-vif-deleted", deleted["id"]),
+        ("network-changed", changed["id"]),
+        ("network-vif-plugged", started["id"]),
+    }
     wait_for(lambda: due <= set(Front.taken), 40)
     lost = sorted(name for name, _ in due - set(Front.taken))
     lines = [line for it in lab.cloud.apis for line in lab.cloud.health(it, path="/metrics")[1].splitlines()]
-    counted = [it.split("{")[1] for it in lines if it.startswith("meshgate_api_nova_events_total") and not it.endswith(" 0")]
-    return lost, f"Nova never got {lost}; counted: {counted}; the page got Meshgate's token {len(Front.tokens_at_page)} times"
+    counted = [
+        it.split("{")[1] for it in lines if it.startswith("meshgate_api_nova_events_total") and not it.endswith(" 0")
+    ]
+    return (
+        lost,
+        f"Nova never got {lost}; counted: {counted}; the page got Meshgate's token {len(Front.tokens_at_page)} times",
+    )
 
 
 def network_up():
@@ -87,4 +104,24 @@ def network_up():
     return not is_told, f"the port turned ACTIVE, and Nova got {sorted({name for name, _ in Front.taken})}"
 
 
-play(maintenance, network_up)
+def other_owner():
+    """For 3 s Nova hides servers from the account. A running server loses one port, and keeps one on a shared network.
+
+    In the control the one that it keeps is on its own project's network.
+    """
+    lab, network, port = begin()
+    shared = lab.network("admin", "10.7.2.0/24")
+    lab.api.must("PUT", f"/networks/{shared.id}", {"network": {"shared": True}})
+    deleted = port()
+    lab.boot(deleted, "h0")
+    lab.vm(OWNER, network if rig.CONTROL else shared, "h0", device_id=deleted["device_id"], device_owner="compute:nova")
+    time.sleep(1)
+    Front.is_hiding = True
+    lab.api.must("DELETE", f"/ports/{deleted['id']}", who=OWNER)
+    time.sleep(3)
+    Front.is_hiding = False
+    is_told = wait_for(lambda: ("network-vif-deleted", deleted["id"]) in Front.taken, 25)
+    return not is_told, f"Nova {'got' if is_told else 'never got'} network-vif-deleted"
+
+
+play(maintenance, network_up, other_owner)

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use imbl::ordmap::DiffItem;
 use meshgate_model::{ObjectRef, Transaction};
-use meshgate_neutron::state::{Key, Port};
+use meshgate_neutron::state::Port;
 use meshgate_schema::Schema;
 use uuid::Uuid;
 
@@ -155,8 +155,10 @@ impl Notifier {
         let is_running = match event.name {
             EventName::Plugged => true,
             EventName::Unplugged => false,
-            EventName::Changed => self.plugs.is_plugged(event.port) || self.has_plugged_port(event),
-            EventName::Deleted => self.has_plugged_port(event),
+            EventName::Changed => {
+                self.plugs.is_plugged(event.port) || self.plugs.has_plugged_port(event.server)
+            }
+            EventName::Deleted => self.plugs.has_plugged_port(event.server),
         };
         let delivery = match status {
             Some(200..300) => Delivery::Sent,
@@ -177,14 +179,6 @@ impl Notifier {
             }
         }
         delivery
-    }
-
-    /// Whether the event's server has one in that tenant.
-    fn has_plugged_port(&self, event: &NovaEvent) -> bool {
-        self.view.tenant(event.port.tenant).is_some_and(|tenant| {
-            let mut ports = tenant.ids(Key::device(&event.server.to_string()));
-            ports.any(|id| self.plugs.is_plugged(tenant.object_ref(id)))
-        })
     }
 
     /// Deletes the saved events that Nova has answered. Whatever the outcome, just ask again later.

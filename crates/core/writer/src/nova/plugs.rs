@@ -54,15 +54,23 @@ pub(super) struct Plugs {
     /// Each host's last list. Losing touch with a host unplugs none of its VMs.
     devices: BTreeMap<HostId, Devices>,
     plugged: BTreeMap<(ObjectRef, Slot), Plug>,
+    /// The plugged ports by their servers. A server's may be in several tenants.
+    by_server: BTreeSet<(Uuid, ObjectRef)>,
 }
 
 impl Plugs {
     pub fn new(started_unix: u64) -> Self {
-        Self { started_unix, devices: BTreeMap::new(), plugged: BTreeMap::new() }
+        let (devices, plugged, by_server) = Default::default();
+        Self { started_unix, devices, plugged, by_server }
     }
 
     pub fn is_plugged(&self, port: ObjectRef) -> bool {
         self.plugged.contains_key(&(port, Slot::Bound))
+    }
+
+    pub fn has_plugged_port(&self, server: Uuid) -> bool {
+        let first = self.by_server.range((server, ObjectRef::default())..).next();
+        first.is_some_and(|it| it.0 == server)
     }
 
     pub fn review(&mut self, before: &View, view: &View) -> Vec<PlugChange> {
@@ -105,6 +113,10 @@ impl Plugs {
             Some((plug, _)) => self.plugged.insert((id, slot), plug),
             None => self.plugged.remove(&(id, slot)),
         };
+        if slot == Slot::Bound {
+            old.inspect(|it| _ = self.by_server.remove(&(it.server, id)));
+            self.by_server.extend(found.map(|it| (it.0.server, id)));
+        }
         let event = |name, plug: Plug| NovaEvent {
             name,
             server: plug.server,
