@@ -26,7 +26,7 @@ use crate::{
     balancer::{ASK_GAP, CLAIM_WAIT, Health, PoolTable, Service, link_to},
     migration::Message,
     pending::Waiting,
-    tables::{self, RemoteEndpoint},
+    tables::{self, RemoteEndpoint, WayIn},
     time::{Millis, Time},
 };
 
@@ -322,10 +322,16 @@ impl Gateway {
             let owner = ObjectRef { id: service.balancer.port, ..owner };
             let member = member.and_then(|id| service.member(id)).filter(|it| it.1 == port.id);
             let (member, _) = member.ok_or(DropReason::NotOwner)?;
-            // The member's rules, for a host that lacks a change which took a permission away.
+            // The member's network, way and rules, for a host that lacks a change which took a permission away.
             let Some(policy) = self.config.policy_for_stale(port, owner.id, header.version) else {
                 return Ok(());
             };
+            policy.topology.mtu(policy.network).ok_or(DropReason::AdminDown)?;
+            // Only an IPv6 VIP with a way has a front.
+            let via = service.balancer.floating.filter(|it| it.public == request.destination);
+            if via.is_some_and(|it| policy.topology.way_in(it.router, it.private) != WayIn::Plain) {
+                return Err(DropReason::NoRoute);
+            }
             let remote = match service.balancer.keeps_source {
                 true => RemoteEndpoint { address: request.source, groups: &[] },
                 false => RemoteEndpoint {

@@ -38,11 +38,11 @@ use super::{
 };
 use crate::{
     DropReason, Sink,
-    balancer::{ASK_GAP, AskShare, Health, HeldShare},
+    balancer::{ASK_GAP, AskShare, Health, HeldShare, Service},
     conntrack::{Flow, Side},
     migration::Message,
-    pipeline::CtState,
-    ports::Phase,
+    pipeline::{CtState, Lag},
+    ports::{LocalPort, Phase},
     tables::Tenant,
 };
 
@@ -113,6 +113,23 @@ pub fn check_lease(
         effects.push(SideEffect::Balancer(Event::Picked(ObjectRef { id, ..port }, flow.peer)));
     }
     must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
+}
+
+/// Refuses a new connection for a drained member, from a chooser with that `lag`. A current one sends it only the flows that it has had.
+pub fn check_weight(
+    host: &HostView,
+    (local, service, member): (&LocalPort, Service, Id),
+    (flow, lag): (&Flow, Lag),
+) -> Option<Verdict> {
+    let may_have_had_it = || {
+        flow.is_balanced_datagram()
+            && (local.may_lack_balanced(host.now, host.config.freshness.current_at())
+                || host.flows.find_translated(local.index(), &flow.original, host.now).is_some())
+    };
+    let is_refused = matches!(lag, Lag::Behind | Lag::Stale)
+        && service.pool.member(member)?.weight == 0
+        && !may_have_had_it();
+    is_refused.then(|| DropReason::NoMember.into())
 }
 
 /// Tells a gateway that it has sent a packet to a member that lacks its connection.

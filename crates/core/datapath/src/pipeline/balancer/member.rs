@@ -275,6 +275,15 @@ pub fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
     if was_uncounted || !has_right_source(view, service.balancer, flow) {
         return Err(DropReason::FlowCut);
     }
+    // The client's own host may lack the change, and this one may have yet to hear of the client.
+    if flow.validated < view.tenant.revoked()
+        && let Some(client) = view.tenant.ports.get(flow.peer)
+    {
+        check_route(view, client.network(), service.balancer, flow.original.destination)?;
+        if !view.tenant.may_have(client, flow.original.source) {
+            return Err(DropReason::FlowCut);
+        }
+    }
     check_new(view, served, flow)
 }
 
