@@ -38,4 +38,9 @@ Seed 7000024003706.
 - **7000024005901.** A member's port was deleted with its VM, and its flow went to another. A host and a gateway that both lacked the deletion then passed a datagram to the old port.
   A deletion holds once either end has it. The check knew that for a member, and now knows it for a member's port.
 
-`balanced_datagrams_keep_their_member_through_several_faults` has all five seeds.
+A further sweep of the kind `balancers` showed two more:
+
+- **7000024006465.** Only the first datagram went to a device that its guest had left, so again no two members got one. But a script of that history showed [a real bug](fall-back-and-move-forget-a-doubt.md).
+- **7000024008135.** The member's host lost power, which ended its guest's socket and its table. The check excuses that, but knew of a lost table only for a connection's first member.
+
+`balanced_datagrams_keep_their_member_through_several_faults` has all seven seeds.

@@ -257,6 +257,8 @@ fn balanced_datagrams_keep_their_member_through_several_faults() {
         7_000_024_004_374,
         7_000_024_004_564,
         7_000_024_005_901,
+        7_000_024_006_465,
+        7_000_024_008_135,
     ] {
         run_into(&mut Coverage::default(), seed);
     }

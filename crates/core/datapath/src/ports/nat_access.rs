@@ -80,7 +80,7 @@ impl LocalPort {
             false => self.has_stopped_here() && self.ownership().table.is_none_or(is_whole),
         };
         let is_moving = self.config.as_ref().is_none_or(|it| it.prepared.is_some());
-        let is_in_doubt = self.machine.import.doubted_at.is_some_and(|at| now < at + WHOLE_AFTER);
+        let is_in_doubt = self.machine.import.is_in_doubt(now);
         let may_have_lost =
             (now < self.knows_balanced_from() || is_in_doubt) && (is_moving || !is_stopped);
         (may_have_lost || !self.ownership().is_imported) && !self.has_stayed_long(now)

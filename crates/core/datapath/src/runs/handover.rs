@@ -26,7 +26,7 @@ pub struct Handover {
     /// No listener's limit has kept room for the flows of the table that it lacks.
     #[schema(4)]
     pub is_uncounted: bool,
-    /// It lacks no table, but its port's last host has not answered. A run without a name may have had flows there.
+    /// It lacks no table, but a host of its port has not answered or was given up. A run without a name may have had flows there.
     #[schema(5)]
     pub lacks_last_host: bool,
 }

@@ -561,3 +561,40 @@ fn a_host_that_has_missed_a_members_move_takes_no_flow_of_that_for_another() {
     }
     assert!(!receivers(&mut site).contains(&1));
 }
+
+/// Beside simulator seed 7000024006465.
+#[test]
+fn a_member_that_falls_back_from_a_run_without_a_name_and_moves_on_keeps_the_flows_of_that() {
+    for is_rolled_back in [true, false] {
+        let mut site = site_with_a_drained_member();
+        let vm = site.members[1].1;
+        site.world.hosts[2].hypervisor.lacks_hook = true;
+        site.edit(site.balancer, |it| {
+            if let Object::Balancer(it) = it {
+                it.keeps_source = true
+            }
+        });
+        site.world.edit(|cloud| cloud.prepare(vm, 2));
+        site.world.cloud.runs_on.insert(vm, 2);
+        site.world.send_rarp(vm);
+        let datagram = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+        let send = |site: &mut Site| {
+            send_by(site, 0, &datagram);
+            site.wait(1_000);
+            receivers(site)
+        };
+        assert_eq!(send(&mut site), [1]);
+        site.world.fall_back(vm);
+        if is_rolled_back {
+            site.world.edit(|cloud| cloud.roll_back(vm));
+        }
+        site.world.edit(|cloud| {
+            cloud.roll_back(vm);
+            cloud.bind(vm, 3);
+        });
+        site.world.send_rarp(vm);
+        (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+        site.wait(25_000);
+        assert_eq!(send(&mut site), [1], "{is_rolled_back}");
+    }
+}

@@ -290,7 +290,8 @@ impl Choices {
                 states.iter().all(|it| serving(it).is_some_and(|it| it.port == first.port))
                     && (guests.stopped_at(vm) == Now::ZERO
                         || guests.stopped_at(vm) < holder.read_at
-                        || has_one_table(vm, holder.since, choice, history))
+                        || has_one_table(vm, holder.since, choice, history)
+                            && guests.lost_table_at(vm) < holder.last_at)
                     && !(config::is_monitored(state, first)
                         && self.may_have_been_out(vm, scenario, holder.last_at..now))
             });
@@ -304,10 +305,10 @@ impl Choices {
             };
             let is_deleted =
                 was_holder && version < holder.since && states.first().is_some_and(lacks_it);
-            // No guest can read one on a device that its own has left, so that reaches no second member.
+            // No guest can read one on a device that its own has left, so that reaches no member, first or second.
             if is_deleted || has_stayed && is_unread && member != holder.member {
                 return Ok(());
-            } else if has_stayed {
+            } else if has_stayed && (holder.read_at != Now::ZERO || member == holder.member) {
                 require!(
                     member == holder.member,
                     "mistranslated",

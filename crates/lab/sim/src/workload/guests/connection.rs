@@ -157,6 +157,11 @@ impl Guests {
         self.vms.get(&vm).map_or(Now::ZERO, |it| it.stopped_at)
     }
 
+    /// When it last lost a table.
+    pub fn lost_table_at(&self, vm: ObjectRef) -> Now {
+        self.vms.get(&vm).map_or(Now::ZERO, |it| it.lost_table_at)
+    }
+
     /// Whether that guest has changed hosts since it booted.
     pub fn has_moved(&self, vm: ObjectRef) -> bool {
         self.vms.get(&vm).is_some_and(|it| it.moved_at.is_some())

@@ -95,7 +95,9 @@ impl Guests {
         let new = Vm::new(self.spawn((id, host), None, io));
         let vm = match self.vms.remove(&id) {
             None => new,
-            Some(Vm { migrated_to, stale_name, is_adrift, ignores, term, .. }) => {
+            Some(Vm {
+                migrated_to, stale_name, is_adrift, ignores, term, lost_table_at, ..
+            }) => {
                 let (stopped_at, needs_lease) = (io.now, true);
                 let lost_past_at = new.lost_past_at.and(Some(io.now));
                 Vm {
@@ -105,6 +107,7 @@ impl Guests {
                     ignores,
                     term,
                     stopped_at,
+                    lost_table_at,
                     needs_lease,
                     lost_past_at,
                     ..new

@@ -244,7 +244,7 @@ impl Guests {
     }
 
     fn lose_past(&mut self, id: ObjectRef, now: Now) {
-        self.vms.entry(id).and_modify(|vm| vm.lost_past_at = Some(now));
+        self.vms.entry(id).and_modify(|vm| (vm.lost_past_at, vm.lost_table_at) = (Some(now), now));
         self.connections.iter_mut().for_each(|it| it.is_forgotten |= it.has_end(id));
     }
 

@@ -57,6 +57,8 @@ pub struct Vm {
     pub hosts: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
     pub stopped_at: Now,
+    /// When it last lost a table, in any life.
+    pub lost_table_at: Now,
     pub is_running: bool,
     /// It runs on without a binding on its host.
     pub is_adrift: bool,
@@ -94,6 +96,7 @@ impl Vm {
             terms: Vec::new(),
             hosts: BTreeSet::from([running.host]),
             stopped_at: Now::ZERO,
+            lost_table_at: Now::ZERO,
             is_running: true,
             is_adrift: false,
             ignores: None,
