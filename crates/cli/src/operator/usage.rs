@@ -81,10 +81,11 @@ pub async fn run(
 pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>) -> Vec<String> {
     let request = Request::get(format!("/meshgate/v1/usage?port={}", Uuid::nil()));
     let ask = async |server| client.attempt(server, &request).await.into_result()?.json::<Usage>();
-    join_all(servers.map(ask)).await.into_iter().flatten().flat_map(|it| it.silent_hosts).collect()
+    let unheard = |it: Usage| it.unheard_now.unwrap_or(it.silent_hosts);
+    join_all(servers.map(ask)).await.into_iter().flatten().flat_map(unheard).collect()
 }
 
-fn render(Usage { from, to, counted_since, silent_hosts, gaps, rows }: &Usage) -> String {
+fn render(Usage { from, to, counted_since, silent_hosts, gaps, rows, .. }: &Usage) -> String {
     let cells = |UsageRow { project, port, address, inside, outside }: &UsageRow| {
         let what = port.map(|it| it.to_string()).or(address.clone()).unwrap_or("all".into());
         let bytes =

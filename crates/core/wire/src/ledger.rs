@@ -96,6 +96,8 @@ pub struct Usage {
     pub counted_since: String,
     /// The hosts whose counts of this period are not all in. They are added if the host answers again.
     pub silent_hosts: Vec<String>,
+    /// The hosts that did not answer the latest reading of all, whatever the period. Release 0.3.0 does not say.
+    pub unheard_now: Option<Vec<String>>,
     /// Those that concern this period, oldest first.
     #[serde(default)]
     pub gaps: Vec<Gap>,

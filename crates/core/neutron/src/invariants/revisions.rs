@@ -91,7 +91,14 @@ fn shown_of(port: &Port) -> impl PartialEq {
     let (it, detail) = (&port.object, port.object.detail.as_deref());
     (
         (&port.common, &port.device_id, &port.device_owner, it.up, it.mac, &it.fixed_ips, &it.dns),
-        (&port.active, &port.inactive, &port.failed_host, it.binding, it.prepared),
+        // Clients see a host's name, and not which machine has it.
+        (
+            &port.active,
+            &port.inactive,
+            &port.failed_host,
+            it.binding.is_some(),
+            it.prepared.is_some(),
+        ),
         (it.port_security, &it.groups, &port.unenforced, &it.community),
         (&it.address_pairs, &port.pair_addresses, &port.pair_macs),
         (&port.dhcp_options, &port.dhcpv6_options, detail.map(|it| (it.qos_policy, it.trunk))),

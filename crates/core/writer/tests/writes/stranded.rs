@@ -17,6 +17,7 @@ fn a_retired_hosts_ports_are_stranded_until_a_host_of_its_name_connects() {
         view.stranded_ports(view.tenant(TenantId::of_project("a")).unwrap()).count()
     };
     assert_eq!(stranded(&mut rig), 0);
+    let revision = rig.get("admin", "ports")[1]["revision_number"].as_u64().unwrap();
     let host: Host = rig.servers[0].cache.view().host("host-0").unwrap().1.clone();
     rig.run(0, plain(Work::Remove { name: host.name.clone(), force: true }));
     assert_eq!(stranded(&mut rig), 1);
@@ -26,4 +27,6 @@ fn a_retired_hosts_ports_are_stranded_until_a_host_of_its_name_connects() {
     rig.servers[0].cache.on_progress(0, &progress, rig.now);
     assert_eq!(stranded(&mut rig), 0);
     assert_eq!(rig.get("admin", "ports")[1]["binding:host_id"], "host-0");
+    // An import would take a new one for a client's edit.
+    assert_eq!(rig.get("admin", "ports")[1]["revision_number"], revision);
 }

@@ -40,7 +40,7 @@ use tokio::{
 pub use usage::{Grouping, Selection};
 use uuid::Uuid;
 
-use self::{clock::Reading, database::Database};
+use self::{clock::Reading, database::Database, gaps::Enrolment};
 use crate::{
     engine::{Effort, Engine, Event, with_effort},
     relays::Links,
@@ -90,6 +90,8 @@ struct Collected {
     began: Option<Instant>,
     /// Those that have answered since.
     heard: BTreeSet<HostId>,
+    /// The names of those that did not answer then.
+    unheard: Vec<String>,
     /// Those that have had no device since their last answer.
     idle: BTreeSet<HostId>,
 }
@@ -143,10 +145,9 @@ impl Ledger {
     pub async fn usage(&self, range: Range, selection: Selection) -> Result<Usage> {
         if range.to > Timestamp::now() {
             self.collect(Whom::All).await?;
-        } else {
-            // A reading counts for the period in which it began.
-            drop(self.collected.lock().await);
         }
+        // This waits for a reading under way, which counts for the period in which it began.
+        let unheard_now = Some(self.collected.lock().await.unheard.clone());
         let (from, to) = (range.from.to_string(), format!("{:.0}", range.to.min(Timestamp::now())));
         self.usage
             .run(move |db| {
@@ -156,6 +157,7 @@ impl Ledger {
                     to,
                     counted_since,
                     silent_hosts: usage::silent_hosts(db, &range)?,
+                    unheard_now,
                     gaps: gaps::of(db, &range)?,
                     rows: usage::report(db, &range, &selection)?,
                 })
@@ -168,8 +170,8 @@ impl Ledger {
         self.note(self.usage.run(usage::counted_since).await.map(drop));
         let period = 1_000 * i64::from(self.interval_s);
         loop {
-            // Just before the hour, so that traffic counts for the hour that it belongs to.
-            let wait = period - (Timestamp::now().as_millisecond() + 2_000).rem_euclid(period);
+            let wait = period
+                - (Timestamp::now().as_millisecond() + 1_000 * gaps::LEAD_S).rem_euclid(period);
             sleep(Duration::from_millis(wait as u64)).await;
             self.note(self.collect(Whom::All).await);
         }
@@ -193,12 +195,13 @@ impl Ledger {
         let (view, idle) = (self.engine.latest().unwrap_or(view), collected.idle.clone());
         let enrolled = BTreeSet::from_iter(view.hosts().map(|it| it.0));
         // One that a store has merely forgotten comes back with its counts.
-        let fate =
-            move |host, name: &str| match enrolled.contains(&host) || view.retirements(name) == 0 {
-                true => gaps::Fate::Enrolled,
-                false if idle.contains(&host) => gaps::Fate::RetiredIdle,
-                false => gaps::Fate::RetiredUnread,
-            };
+        let fate = move |host: &Enrolment| match enrolled.contains(&host.id)
+            || view.retirements(&host.name) <= host.retirements
+        {
+            true => gaps::Fate::Enrolled,
+            false if idle.contains(&host.id) => gaps::Fate::RetiredIdle,
+            false => gaps::Fate::RetiredUnread,
+        };
         self.usage.run(|db| gaps::note_retirements(db, fate, Timestamp::now())).await
     }
 
@@ -214,12 +217,14 @@ impl Ledger {
         last.idle.retain(|&id| has_device(id) != Some(true));
         let is_asked = |id| whom == Whom::All || view.is_present(id) && !last.heard.contains(&id);
         let hosts = view.hosts().filter(|(id, host)| host.role == HostRole::Host && is_asked(*id));
-        let names = BTreeMap::from_iter(hosts.map(|(id, host)| (id, host.name.clone())));
-        if names.is_empty() && whom == Whom::Newcomers {
+        let enrolment =
+            |id, name: String| Enrolment { id, retirements: view.retirements(&name), name };
+        let hosts = BTreeMap::from_iter(hosts.map(|(id, it)| (id, enrolment(id, it.name.clone()))));
+        if hosts.is_empty() && whom == Whom::Newcomers {
             return Ok(());
         }
         let (began, at) = (Instant::now(), self.clocks());
-        let (known, others): (Vec<_>, _) = names.keys().partition(|id| last.heard.contains(id));
+        let (known, others): (Vec<_>, _) = hosts.keys().partition(|id| last.heard.contains(id));
         // Hosts answer up to a survey's length later, and count whole seconds.
         let since_last = began - last.began.unwrap_or(self.started);
         let idle_s = Some(since_last.as_secs() + 600);
@@ -228,20 +233,23 @@ impl Ledger {
         let (mut readings, mut meters, took) = (Vec::new(), Vec::new(), began.elapsed());
         for (host, answer) in answers {
             if let Some(Answer::Meters { meters: more, continuity }) = answer {
-                readings.push(gaps::Heard { host, name: names[&host].clone(), continuity });
+                readings.push(gaps::Heard { host: hosts[&host].clone(), continuity });
                 meters.extend(more);
             }
         }
-        let heard = BTreeSet::from_iter(readings.iter().map(|it| it.host));
+        let heard = BTreeSet::from_iter(readings.iter().map(|it| it.host.id));
         let idle =
             Vec::from_iter(heard.iter().copied().filter(|&id| has_device(id) == Some(false)));
         // A server that is cut off from the store knows neither their names nor their ports.
         let unknown = view.later_hosts().filter(|_| whom == Whom::All);
-        let named = names.into_iter().chain(unknown.map(|id| (id, format!("new host {}", id.0))));
-        let silences =
-            Vec::from_iter(named.map(|(id, name)| (id, (!heard.contains(&id)).then_some(name))));
+        let named = hosts
+            .into_values()
+            .chain(unknown.map(|id| enrolment(id, format!("new host {}", id.0))));
+        let silences = Vec::from_iter(named.map(|it| (it.clone(), heard.contains(&it.id))));
+        let unheard =
+            Vec::from_iter(silences.iter().filter(|it| !it.1).map(|it| it.0.name.clone()));
         if whom == Whom::All {
-            self.engine.metrics.usage_silent_hosts.set((silences.len() - heard.len()) as i64);
+            self.engine.metrics.usage_silent_hosts.set(unheard.len() as i64);
         }
 
         let view = self.engine.latest().unwrap_or(view);
@@ -270,7 +278,7 @@ impl Ledger {
         let ports = self.usage.run(save).await?;
         self.find_projects(ports, view, payers).await?;
         if whom == Whom::All {
-            last.began = Some(began);
+            (last.began, last.unheard) = (Some(began), unheard);
             last.heard.clear();
         }
         last.heard.extend(heard);

@@ -12,13 +12,13 @@ use std::{
 
 use anyhow::Result;
 use jiff::Timestamp;
-use meshgate_model::HostId;
 use meshgate_wire::ledger::{Meter, Scope, UsageRow};
 use rusqlite::{Connection, OptionalExtension, Row};
 use uuid::Uuid;
 
 use super::{
     clock::{Reading, Time},
+    gaps::{Enrolment, SAME_HOST},
     periods::{Range, Unit},
 };
 
@@ -37,8 +37,10 @@ pub const SCHEMA: &str = "
         sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER,
         PRIMARY KEY (unit, start, series)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS late_starts (ms INTEGER PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS silences (host INTEGER PRIMARY KEY, name TEXT, since INTEGER, until INTEGER);
-    CREATE TABLE IF NOT EXISTS readings (host INTEGER PRIMARY KEY, name TEXT, at INTEGER, table_id INTEGER);
+    CREATE TABLE IF NOT EXISTS silences (host INTEGER PRIMARY KEY, name TEXT, retirements INTEGER, since INTEGER, until INTEGER);
+    CREATE INDEX IF NOT EXISTS silences_by_name ON silences (name);
+    CREATE TABLE IF NOT EXISTS readings (host INTEGER PRIMARY KEY, name TEXT, retirements INTEGER, at INTEGER, table_id INTEGER);
+    CREATE INDEX IF NOT EXISTS readings_by_name ON readings (name);
     CREATE TABLE IF NOT EXISTS gaps (name TEXT, since INTEGER, until INTEGER, is_lost INTEGER);
     CREATE TABLE IF NOT EXISTS last_reading AS SELECT NULL AS ms;
     CREATE TABLE IF NOT EXISTS jumps (since INTEGER, until INTEGER);
@@ -78,29 +80,33 @@ pub fn counted_since(db: &Connection) -> Result<Timestamp> {
     Ok(Timestamp::from_millisecond(start.unwrap_or(began_ms(db)?))?)
 }
 
-/// Notes which hosts have answered a reading, and which have not. `since` is the time of the reading before.
+/// Notes whether each host has answered a reading. `since` is the time of the reading before.
 pub fn note_silences(
     db: &Connection,
-    hosts: &[(HostId, Option<String>)],
+    hosts: &[(Enrolment, bool)],
     (since, until): (Timestamp, Timestamp),
 ) -> Result<()> {
-    let mut end = db.prepare("DELETE FROM silences WHERE host = ?")?;
-    let mut extend = db.prepare(
-        "INSERT INTO silences VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET since = min(since, ?3), until = ?4",
-    )?;
-    for (host, silent) in hosts {
-        let host = host.0.cast_signed();
-        match silent {
-            Some(name) => extend.execute((host, name, since.as_second(), until.as_second()))?,
-            None => end.execute([host])?,
+    let mut end = db.prepare(&format!("DELETE FROM silences WHERE {SAME_HOST}"))?;
+    let mut extend = db.prepare(&format!(
+        "INSERT INTO silences VALUES (?1, ?2, ?3, min(?4, ifnull((SELECT at FROM readings WHERE {SAME_HOST}), ?4)), ?5)
+         ON CONFLICT DO UPDATE SET since = min(since, ?4), until = ?5",
+    ))?;
+    for (host, has_answered) in hosts {
+        let key @ (id, name, retirements) = host.key();
+        match has_answered {
+            true => end.execute(key)?,
+            false => {
+                extend.execute((id, name, retirements, since.as_second(), until.as_second()))?
+            }
         };
     }
     Ok(())
 }
 
 pub fn silent_hosts(db: &Connection, range: &Range) -> Result<Vec<String>> {
-    let mut find =
-        db.prepare("SELECT name FROM silences WHERE since < ? AND until >= ? ORDER BY host")?;
+    let mut find = db.prepare(
+        "SELECT name FROM silences WHERE since < ? AND until >= ? GROUP BY name ORDER BY min(host)",
+    )?;
     let names =
         find.query_map([range.to, range.from].map(|it| it.as_second()), |row| row.get(0))?;
     Ok(names.collect::<Result<_, _>>()?)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshgate_model::Revision;
 use meshgate_wire::operator::{Agent, Relay, Status};
 
 /// The promise: a connected host applies a change within this.
@@ -13,6 +14,11 @@ pub fn is_behind(agent: &Agent) -> bool {
 
 fn is_fresh(relay: &Relay) -> bool {
     relay.connected && relay.stale_ms <= MAX_LAG_MS
+}
+
+/// One that has yet to read the store admits no agent.
+fn admits_agents(relay: &Relay) -> bool {
+    is_fresh(relay) || relay.connected && relay.revision > Revision::ZERO
 }
 
 pub struct Blame<'a> {
@@ -59,7 +65,7 @@ impl<'a> Blame<'a> {
         Self {
             is_own_link_cut: lacks_store && has_fresh_relay,
             is_store_down: lacks_store && !has_fresh_relay,
-            are_relays_down: !relays.is_empty() && relays.iter().all(|it| !it.connected),
+            are_relays_down: !relays.is_empty() && !relays.iter().any(admits_agents),
             are_gateways_down: !gateways.is_empty() && !gateways.iter().any(is_serving),
             slow_relays: relays.iter().map(|it| it.address.as_str()).filter(is_slow).collect(),
             unreachable,

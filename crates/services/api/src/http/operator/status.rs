@@ -416,6 +416,12 @@ mod tests {
         });
         assert!(problem.starts_with("the store has no majority"));
         let problem = only_problem(|status| {
+            status.stale_ms = Some(9_000);
+            status.relays.iter_mut().for_each(|it| it.stale_ms = u32::MAX.into());
+            status.hosts.iter_mut().chain(&mut status.gateways).for_each(|it| it.connected = false);
+        });
+        assert!(problem.starts_with("the store has no majority"));
+        let problem = only_problem(|status| {
             (status.stale_ms, status.store[0].healthy) = (Some(9_000), false);
         });
         assert!(problem.starts_with("this API server has lost touch"));

@@ -128,12 +128,27 @@ fn a_ledger_does_not_claim_the_time_before_it_first_read_an_older_meter() {
     }
 }
 
+fn enrolment(id: u64, name: &str, retirements: u32) -> Enrolment {
+    Enrolment { id: meshgate_model::HostId(id), name: name.into(), retirements }
+}
+
+#[test]
+fn an_answer_under_a_new_id_ends_a_silence_unless_the_name_was_retired() {
+    for (retirements, named) in [(1, &[][..]), (2, &["h"])] {
+        let db = ledger_of(&[]);
+        note_silences(&db, &[(enrolment(1, "h", 1), false)], (hour(3), hour(4))).unwrap();
+        note_silences(&db, &[(enrolment(9, "h", retirements), true)], (hour(4), hour(5))).unwrap();
+        let range = Range::new(Some(hour(3)), Some(hour(6)), hour(9)).unwrap();
+        assert_eq!(silent_hosts(&db, &range).unwrap(), named);
+    }
+}
+
 #[test]
 fn a_host_that_never_answers_again_is_named_for_the_time_of_its_silence() {
     let db = ledger_of(&[]);
-    let hosts = [1, 2].map(|it| (HostId(it), Some(it.to_string())));
+    let hosts = [1, 2].map(|it| (enrolment(it, &it.to_string(), 0), false));
     note_silences(&db, &hosts, (hour(3), hour(4))).unwrap();
-    note_silences(&db, &[(HostId(2), None)], (hour(4), hour(5))).unwrap();
+    note_silences(&db, &[(enrolment(2, "2", 0), true)], (hour(4), hour(5))).unwrap();
     for (from, named) in [(1, &[][..]), (3, &["1"]), (5, &[])] {
         let range = Range::new(Some(hour(from)), Some(hour(from + 1)), hour(9)).unwrap();
         assert_eq!(silent_hosts(&db, &range).unwrap(), named);
