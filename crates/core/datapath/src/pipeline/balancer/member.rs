@@ -319,7 +319,9 @@ fn check_new(
     if flow.peer == OUTSIDE {
         let router =
             view.tenant.way_to_balancer(balancer, key.destination).ok_or(DropReason::NoRoute)?;
-        if view.tenant.routes_inside(router, key.source) {
+        // As for any other flow, a new route to its client cuts no open one.
+        let is_new = flow.validated >= view.tenant.version;
+        if is_new && view.tenant.routes_inside(router, key.source) {
             return Err(DropReason::InsideSource);
         }
         return check_as_outside();

@@ -661,3 +661,16 @@ fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
         .count();
     assert_eq!(moved, 0);
 }
+
+#[test]
+fn a_new_route_for_an_outside_clients_address_refuses_only_its_new_connections() {
+    for keeps_source in [false, true] {
+        let mut site = Site::new(keeps_source, 1);
+        let open = [TCP, UDP].map(|it| site.world.connect(Party::Outside, PUBLIC, it).unwrap());
+        site.world.edit(|cloud| cloud.route(ROUTER, "203.0.113.0/24", "10.0.2.5"));
+        assert!(open.iter().all(|it| site.world.works(it)), "{keeps_source}");
+        assert!(
+            [TCP, UDP].iter().all(|&it| site.world.connect(Party::Outside, PUBLIC, it).is_none())
+        );
+    }
+}
