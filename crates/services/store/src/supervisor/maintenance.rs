@@ -20,7 +20,6 @@ const KEEP_HISTORY_WHEN_HALF_FULL: Duration = Duration::from_secs(2);
 /// A compaction scans every key and slows writes meanwhile, so it waits for this much to do.
 const COMPACT_AFTER_REVISIONS: u64 = 100_000;
 const COMPACT_AT_LEAST_EVERY: Duration = Duration::from_secs(600);
-const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 /// The least time between two tries to make room.
 const SQUEEZE_INTERVAL: Duration = Duration::from_secs(10);
 /// etcd counts freed pages as used until later writes, so a store that reads as half full gets one this often.
@@ -40,7 +39,6 @@ struct Maintenance<'a> {
     /// The latest revision, and since when.
     latest: (Instant, u64),
     must_restrict: bool,
-    served_at: Instant,
 }
 
 /// Returns when etcd must start again, because its quota has been raised.
@@ -50,7 +48,6 @@ pub(super) async fn maintenance(supervisor: &Supervisor) {
         seen: VecDeque::new(),
         compacted: (Instant::now(), 0),
         least_used_bytes: 0,
-        served_at: Instant::now(),
         squeezed_at: None,
         latest: (Instant::now(), 0),
         must_restrict: supervisor.config.credentials.is_store_writer(),
@@ -80,13 +77,8 @@ impl Maintenance<'_> {
         let aged = self.note(status.header.revision, keep);
         self.least_used_bytes = self.least_used_bytes.min(status.used_bytes);
         if !status.is_serving() {
-            let is_cut_off = self.served_at.elapsed() > CUT_OFF_AFTER;
-            if is_cut_off && self.supervisor.lacks_room_for_an_epoch() {
-                self.supervisor.make_room_for_others_database().await;
-            }
             return Ok(());
         }
-        self.served_at = Instant::now();
         if self.must_restrict && status.is_leader() && !status.is_out_of_space() {
             access::restrict(own).await?;
             self.must_restrict = false;

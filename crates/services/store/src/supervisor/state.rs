@@ -146,15 +146,7 @@ impl Supervisor {
         let mut answers = answers.filter_map(|it| std::future::ready(it.ok()));
         if let Ok(Some(status)) = timeout(SIZE_TIMEOUT, answers.next()).await {
             self.least_quota.fetch_max(with_headroom(status.size_bytes), Ordering::Relaxed);
-        } else if self.links.len() > 1 && self.lacks_room_for_an_epoch() {
-            // The others may begin one without it.
-            self.least_quota.fetch_max(self.config.quota_bytes() * 3, Ordering::Relaxed);
         }
-    }
-
-    pub fn lacks_room_for_an_epoch(&self) -> bool {
-        std::fs::metadata(self.files.database()).map_or(0, |it| it.len()) * 5 / 2
-            > self.quota_bytes()
     }
 
     /// Only once, so that whatever ignores the API servers' limits cannot go on to fill the disk.
