@@ -221,6 +221,18 @@ impl Tenant {
         self.find_path(RouteLookup { start, destination, ttl: u8::MAX }, leads_there).is_ok()
     }
 
+    /// Whether any of the first router's routes leads to a router that looks for `destination` itself on `network`.
+    pub fn has_route_onto(&self, start: Start, destination: IpAddr, network: Id) -> bool {
+        let is_on_it = |Hop { router, route }| {
+            route.is_some_and(|it| it.1 == destination)
+                && self
+                    .interface_towards(router, destination)
+                    .is_some_and(|it| it.network == network)
+        };
+        let lookup = RouteLookup { start, destination, ttl: u8::MAX };
+        self.find_path(lookup, |_, last| last.is_some_and(is_on_it)).is_ok()
+    }
+
     /// Tries the first router's routes, best first, for a path that `is_wanted` with its last hop.
     /// If there is none, the error is the best route's.
     #[inline]

@@ -22,6 +22,8 @@ pub enum WayIn {
     Plain,
     /// It sends them elsewhere.
     Diverted,
+    /// None of its routes leads onto their subnet or to their port, so even open TCP has lost its way.
+    Lost,
     /// It is down, or that subnet's interface or network is.
     Down,
 }
@@ -170,6 +172,15 @@ impl Topology {
             Err(RouteError::Down) => WayIn::Down,
             _ => WayIn::Plain,
         }
+    }
+
+    /// The same for an address of a port on `network`.
+    pub fn way_to(&self, router: Id, (port, network): (Id, Id), address: IpAddr) -> WayIn {
+        // The last question may have to index every subnet.
+        let is_lost = !self.tables.has_route_onto(Start::Outside(router), address, network)
+            && !self.tables.has_route_to(Start::Outside(router), address, port)
+            && self.tables.subnet_holding(network, address).is_some();
+        self.way_in(router, address).max(if is_lost { WayIn::Lost } else { WayIn::Plain })
     }
 
     /// Whether it is in a subnet that the outside does not route to the tenant.

@@ -336,6 +336,29 @@ fn a_host_that_has_missed_a_new_subnet_or_a_routes_end_answers_behind_its_vm_as_
 }
 
 #[test]
+fn a_host_that_has_missed_a_subnets_detachment_delivers_no_segment_to_it() {
+    for (route, is_detached) in
+        ["10.96.0.0/16", "10.0.9.5/32"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = World::new();
+        let interface = world.edit(|cloud| {
+            cloud.add_network(0, 9, 1_400);
+            cloud.attach(0, ROUTER, "10.0.9.1")
+        });
+        let (vm, _) = (world.vm(0, "10.0.9.5"), world.vm(1, "10.0.0.9"));
+        let open = world.connect(vm, SERVER, TCP).unwrap();
+        world.cut(0, true);
+        world.edit(|cloud| {
+            cloud.route(ROUTER, route, "10.0.0.9");
+            if is_detached {
+                cloud.delete(interface);
+            }
+        });
+        assert_eq!(world.server_speaks(&open), !is_detached, "{route}");
+    }
+}
+
+#[test]
 fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
     for set_up in KINDS_OF_PORT {
         let attach: Change = |cloud, _| {

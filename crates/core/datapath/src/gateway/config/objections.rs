@@ -54,6 +54,8 @@ impl Config {
         let mut owner_id = to.id;
         // Datagrams follow a new route, and TCP stays on its old one.
         let follows_routes = !matches!(transport, Transport::Tcp(_));
+        let may_have_ended =
+            |way| way > WayIn::Diverted || way == WayIn::Diverted && follows_routes;
         let for_open = |owner| {
             let [own, owners] = [to.id, owner].map(|it| tenant.unjudged.last_for_open(it, revoked));
             own.max(owners)
@@ -86,13 +88,14 @@ impl Config {
                 let addresses = owner.addresses().take(MAX_ROUTED_ADDRESSES + 1).enumerate();
                 let ways: SmallVec<[_; MAX_ROUTED_ADDRESSES + 1]> = addresses
                     .map(|(number, it)| match number {
-                        ..MAX_ROUTED_ADDRESSES => (it, topology.way_in(claim.router, it.into())),
+                        ..MAX_ROUTED_ADDRESSES => (
+                            it,
+                            topology.way_to(claim.router, (owner_id, owner.network), it.into()),
+                        ),
                         _ => (it, WayIn::Diverted),
                     })
                     .collect();
                 let &(likely, its_way) = ways.iter().min_by_key(|it| it.1)?;
-                let may_have_ended =
-                    |way| way == WayIn::Down || way == WayIn::Diverted && follows_routes;
                 let since = match ways.iter().any(|it| may_have_ended(it.1))
                     || follows_routes && owner.has_unlisted_addresses()
                 {
@@ -116,13 +119,13 @@ impl Config {
         }
         let firewall = Firewall { rules: &tenant.rules, groups: port.groups.as_deref() };
         let needed_if_open = match can_judge {
-            true => (way == WayIn::Diverted && follows_routes).then(|| for_open(owner_id)),
+            true => may_have_ended(way).then(|| for_open(owner_id)),
             false => Some(for_open(owner_id).max(tenant.unjudged.last_of_rules(revoked))),
         };
         let for_new = |port| tenant.unjudged.last_for(port, revoked);
         let needed = match way {
             // A middlebox has rules too.
-            WayIn::Diverted => revoked,
+            WayIn::Diverted | WayIn::Lost => revoked,
             _ => for_new(to.id).max(for_new(owner_id)),
         };
         let mtu = topology.mtu(port.network);
