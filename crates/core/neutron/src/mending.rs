@@ -3,11 +3,10 @@
 //! Nothing here waits for an event, so no fault can lose the work.
 
 use meshgate_model::{Id, TenantId};
-use serde_json::json;
 
 use crate::{
     Caller, Edit, Resource, Role, Tenant,
-    http::{Field, Result},
+    http::Result,
     ranges,
     resources::{lbaas, rbac, routers::gateway},
     sharing,
@@ -79,14 +78,7 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             gateway::save(edit, id, *router)
         }
         Some(Resource::Router(router)) if let Some(old) = router.ipv6_gateway => {
-            let value =
-                &json!({"network_id": edit.uuid_of(old.network), "enable_snat": old.enable_snat});
-            gateway::assign(
-                edit,
-                id,
-                &member_of(edit),
-                Field { name: "external_gateway_info", value },
-            )?;
+            gateway::take_address(edit, id, &member_of(edit), old)?;
             ranges::match_count(edit, id)?;
         }
         Some(Resource::Log(_)) => edit.remove(id),

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::{settle_distant_ports, settle_subnets};
 use crate::{
-    Caller, Edit, Error, Guard, Tenant,
+    Caller, Edit, Error, Guard, Role, Tenant,
     http::{Field, Fields, Result},
     ranges,
     resources::{
@@ -56,13 +56,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
         ));
     }
     if ipv4.is_empty() && ipv6.is_empty() {
-        let held = edit
-            .copy::<Router>(id)?
-            .ipv6_address
-            .map(|it| it.subnet)
-            .filter(|&it| external.has_subnet(it));
-        let first = external.ipv6_subnet(caller, None, None)?.filter(|_| external.lacks_ipv4());
-        ipv6.extend(held.or(first).map(|it| (it, None)));
+        ipv6.extend(unasked_ipv6_subnet(&edit.copy(id)?, caller, &external)?.map(|it| (it, None)));
     }
     let is_chosen =
         count.map(|it| ipv4.len() == 1 && it == 1 + ipv6.len()).filter(|_| !edit.is_import);
@@ -74,6 +68,26 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
         edit.require_format(Format::THIRD, "a router's external IPv6 address", caller)?;
     }
     assign_ipv6(edit, id, ipv6.pop().map(|(subnet, address)| (&external, subnet, address)))
+}
+
+/// Gives a waiting router what its network has now. An admin may have put it where its project cannot.
+pub fn take_address(edit: &mut Edit<'_>, id: Id, member: &Caller, at: Ipv6Gateway) -> Result<()> {
+    let admin = Caller { role: Role::Admin, ..member.clone() };
+    let network = Field { name: "network_id", value: &json!(edit.uuid_of(at.network)) };
+    let external = External::named_by(edit, &admin, network)?;
+    let ipv6 = unasked_ipv6_subnet(&edit.copy(id)?, member, &external)?;
+    assign_ipv4(edit, (id, member), &external, Wish::default(), at.enable_snat)?;
+    assign_ipv6(edit, id, ipv6.map(|subnet| (&external, subnet, None)))
+}
+
+/// The one on which the router has an address, or else the first of a network without IPv4.
+fn unasked_ipv6_subnet(
+    router: &Router,
+    caller: &Caller,
+    external: &External,
+) -> Result<Option<ObjectRef>> {
+    let held = router.ipv6_address.map(|it| it.subnet).filter(|&it| external.has_subnet(it));
+    Ok(held.or(external.ipv6_subnet(caller, None, None)?.filter(|_| external.lacks_ipv4())))
 }
 
 /// Gives the router that address or any on a subnet of this network, or with `None` no IPv6 address.
