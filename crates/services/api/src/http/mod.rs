@@ -16,6 +16,7 @@ mod networking;
 mod octavia;
 mod opening;
 mod operator;
+mod outage;
 mod reply;
 mod statistics;
 mod trace;

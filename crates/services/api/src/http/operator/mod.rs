@@ -20,6 +20,7 @@ use meshgate_neutron::Error;
 use meshgate_wire::{operator::Agent, stream::HostLag};
 use meshgate_writer::{IdempotencyKey, View};
 
+pub(super) use self::blame::MAX_LAG_MS;
 use super::{Reply, Server, body::Upload, idempotency::idempotency_key};
 use crate::{audit::Event, identity::Principal};
 

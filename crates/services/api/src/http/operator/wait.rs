@@ -35,7 +35,9 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
     server.links.hurry(revision);
     loop {
         let live = engine.view_when(|view| view.live_revision() >= revision);
-        let live = timeout_at(deadline, live).await.is_ok();
+        let live = async { Ok(timeout_at(deadline, live).await.is_ok()) };
+        // A server that is cut off knows neither of the write, nor of a restore that has undone it.
+        let (live, _) = tokio::try_join!(live, server.basis())?;
         let view = engine.latest().unwrap_or_default();
         if revision > Revision::ZERO && revision.epoch() < view.revision().epoch() {
             let message = format!(

@@ -26,7 +26,7 @@ use meshgate_writer::View;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{Reply, Server, body::Upload};
+use super::{Reply, Server, body::Upload, outage::Basis};
 use crate::{audit::Event, gate::Gate, ledger::project_of};
 
 /// Host, gateway, host, and a VM's old host on each trip; more would be a loop.
@@ -74,33 +74,49 @@ pub(super) async fn trace(
             Error::invalid("source", "give an address of the destination's IP version").into()
         );
     }
-    let view = async || match server.engine.latest() {
-        Some(view) => Ok(view),
-        None => server.engine.current().await,
-    };
     if principal.is_operator {
         server.audit.log(
             server.entry(Event::Query, &parts).by(&principal).asking(json!(Query::Trace(packet))),
         );
-        return Ok(Json(json!({"hops": server.follow(&*view().await?, packet, None).await?})));
+        let basis = server.basis().await?;
+        let hops = server.follow(basis.view(), packet, None).await;
+        return Ok(Json(json!({"hops": hops.map_err(|it| doubt(&basis, it))?})));
     }
 
     let project = principal.caller.project.as_str();
     let _turn = server.tracers.each.enter(project.to_owned()).await;
     sleep(TENANTS_PAUSE).await;
-    let (_place, view) = (server.tracers.all.enter(()).await, view().await?);
-    let is_own = |resource| project_of(&view, resource) == Some(project);
+    let (_place, basis) = (server.tracers.all.enter(()).await, server.basis().await?);
+    let hop = trace_for_tenant(&server, basis.view(), packet, project).await;
+    Ok(Json(json!({"hops": [hop.map_err(|it| doubt(&basis, it))?]})))
+}
+
+/// A port that the last view lacks, or has on no host, may have been made or bound since.
+fn doubt(basis: &Basis, error: Error) -> Error {
+    match (basis, error.status) {
+        (Basis::Last(_), 404 | 409) => {
+            Error::unavailable("The store has no majority or cannot be reached. Try again later.")
+        }
+        _ => error,
+    }
+}
+
+async fn trace_for_tenant(
+    server: &Server,
+    view: &View,
+    packet: TraceQuery,
+    project: &str,
+) -> Result<Hop, Error> {
+    let is_own = |resource| project_of(view, resource) == Some(project);
     match packet.entry {
-        TraceEntry::Vm { port } if !is_own(port) => return Err(no_such_port(port).into()),
+        TraceEntry::Vm { port } if !is_own(port) => return Err(no_such_port(port)),
         TraceEntry::Tunnel { destination: Some(port), .. } if !is_own(port) => {
-            return Err(
-                Error::invalid("entry", "its destination is no port of this project").into()
-            );
+            return Err(Error::invalid("entry", "its destination is no port of this project"));
         }
         _ => {}
     }
     let hops =
-        server.follow(&view, packet, Some(project)).await.map_err(|error| match error.status {
+        server.follow(view, packet, Some(project)).await.map_err(|error| match error.status {
             503 => Error::unavailable("The trace cannot be made now. Try again later."),
             _ => error,
         })?;
@@ -109,7 +125,7 @@ pub(super) async fn trace(
             format!("{} and that port lead to none of this project's ports.", packet.destination);
         Error::new(404, "AddressNotFound", message)
     })?;
-    Ok(Json(json!({"hops": [Hop { agent: String::new(), packet, trace: shown }]})))
+    Ok(Hop { agent: String::new(), packet, trace: shown })
 }
 
 fn no_such_port(port: uuid::Uuid) -> Error {
