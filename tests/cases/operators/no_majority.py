@@ -4,6 +4,8 @@
 import time
 
 import kit  # noqa: F401
+
+# isort: split
 import tools
 
 

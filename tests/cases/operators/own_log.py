@@ -9,6 +9,8 @@ import pathlib
 import time
 
 import kit  # noqa: F401
+
+# isort: split
 import tools
 
 from cloud import Cloud

@@ -4,6 +4,8 @@
 import time
 
 import kit
+
+# isort: split
 import tools
 
 

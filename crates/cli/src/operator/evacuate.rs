@@ -13,6 +13,7 @@ use uuid::Uuid;
 
 use super::Connection;
 use super::output::{Output, count, table};
+use super::servers::best_first;
 
 const EXAMPLES: &str = "\
 This moves ports, not VMs: each gets a prepared binding on another host, which is then activated.
@@ -79,7 +80,7 @@ struct Plan {
 }
 
 pub async fn run(args: Args) -> Result<bool> {
-    let (client, began) = (args.connection.client()?, Instant::now());
+    let (client, began) = (best_first(args.connection.client()?).await, Instant::now());
     let Plan { sources, targets, mut moves } = plan(&client, &args).await?;
     if args.dry_run {
         moves.extend(incoming(&client, &sources).await?);

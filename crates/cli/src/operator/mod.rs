@@ -13,6 +13,7 @@ pub mod lookup;
 pub(crate) mod output;
 pub mod retire;
 pub mod rollback;
+mod servers;
 pub mod status;
 pub mod trace;
 pub mod usage;

@@ -9,6 +9,7 @@ use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status, Upgrade};
 
 use super::Connection;
 use super::output::{Output, count, table};
+use super::servers::{StoreCopy, rank, unheard};
 
 const EXAMPLES: &str = "\
 It asks every API server that it is given, and exits with 1 if anything is wrong.
@@ -21,9 +22,6 @@ Examples:
 /// A larger fleet shows only its worst hosts.
 const HOSTS_SHOWN: usize = 12;
 const PORTS_SHOWN: usize = 12;
-
-/// Longer than an election.
-const STALE_MS: u64 = 3_000;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -47,7 +45,7 @@ pub async fn run(args: Args) -> Result<bool> {
 async fn ask_every_server(client: &Client) -> Result<Status> {
     let ask = || join_all((0..client.urls().len()).map(|server| client.status_at(server)));
     let mut answers = ask().await;
-    let mut status = match answers.iter().flatten().min_by_key(|it| unheard(it)) {
+    let mut status = match answers.iter().flatten().min_by_key(|it| rank(it)) {
         Some(status) => status.clone(),
         None => {
             let status = client.status().await?;
@@ -58,6 +56,9 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
     let (is_well, best) = (status.problems.is_empty(), unheard(&status));
     for (url, answer) in client.urls().iter().zip(answers) {
         let problem = match answer {
+            Ok(other) if (best.0, unheard(&other).0) == (StoreCopy::Stale, StoreCopy::Unread) => {
+                Some("it has not been able to read the store since it started".to_owned())
+            }
             Ok(other) if unheard(&other) > best => {
                 let what = if unheard(&other).0 == best.0 { "every relay" } else { "the store" };
                 Some(format!(
@@ -71,12 +72,6 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
         status.problems.extend(problem.map(|problem| format!("API server {url}: {problem}")));
     }
     Ok(status)
-}
-
-/// Whether that server lacks the store, and how many relays. One that is cut off would blame them.
-fn unheard(status: &Status) -> (bool, usize) {
-    let lacks_store = status.stale_ms.is_none_or(|it| it > STALE_MS);
-    (lacks_store, status.relays.iter().filter(|it| !it.connected).count())
 }
 
 fn render(status: &Status, all: bool) -> String {

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::join_all;
 use meshgate_client::Client;
 use meshgate_model::{Epoch, Revision};
-use meshgate_wire::operator::Wait;
+use meshgate_wire::operator::{Status, Wait};
 
 use super::output::{Output, count};
+use super::servers::statuses;
 use super::{Connection, parse_seconds, status};
 
 const EXAMPLES: &str = "\
@@ -43,8 +43,9 @@ pub async fn run(args: Args) -> Result<bool> {
     let (client, began) = (args.connection.client()?, Instant::now());
     let mut wait = client.wait(args.revision, args.timeout).await?;
     // An agent also looks absent to a server that does not reach its relay.
-    for server in servers_that_hear(&client, &wait.absent, args.timeout.max(LEAST_PATIENCE)).await {
-        if wait.done {
+    let patience = args.timeout.max(LEAST_PATIENCE);
+    for server in servers_that_hear(&client, &wait.absent, patience).await {
+        if wait.stragglers.is_empty() && wait.closed.is_none() {
             let absent = wait.absent;
             wait = server
                 .wait(Some(wait.revision), args.timeout.saturating_sub(began.elapsed()))
@@ -52,7 +53,7 @@ pub async fn run(args: Args) -> Result<bool> {
             wait.absent.retain(|it| absent.contains(it));
         }
     }
-    if !wait.done && client.status().await?.revision < wait.revision {
+    if !wait.stragglers.is_empty() && is_unsaved(&client, wait.revision, patience).await {
         // No agent is to blame for lacking what the store lacks.
         wait.stragglers.clear();
     }
@@ -61,13 +62,19 @@ pub async fn run(args: Args) -> Result<bool> {
 }
 
 async fn servers_that_hear(client: &Client, names: &[String], patience: Duration) -> Vec<Client> {
-    let ask = async |server| {
-        let status = tokio::time::timeout(patience, client.status_at(server)).await.ok()?.ok()?;
+    if names.is_empty() {
+        return Vec::new();
+    }
+    let hears = |(_, status): &(usize, Status)| {
         let mut agents = status.hosts.iter().chain(&status.gateways);
-        agents.any(|it| it.connected && names.contains(&it.name)).then(|| client.only(server))
+        agents.any(|it| it.connected && names.contains(&it.name))
     };
-    let servers = (0..client.urls().len()).filter(|_| !names.is_empty());
-    join_all(servers.map(ask)).await.into_iter().flatten().collect()
+    statuses(client, patience).await.into_iter().filter(hears).map(|it| client.only(it.0)).collect()
+}
+
+async fn is_unsaved(client: &Client, revision: Revision, patience: Duration) -> bool {
+    let newest = statuses(client, patience).await.into_iter().map(|it| it.1.revision).max();
+    newest.is_some_and(|it| it < revision)
 }
 
 fn render(Wait { revision, done, stragglers, absent, closed }: &Wait) -> String {

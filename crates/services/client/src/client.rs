@@ -34,6 +34,12 @@ impl Client {
         Self { urls: self.urls[server..=server].into(), ..self.clone() }
     }
 
+    /// The same client, which tries that server first.
+    pub fn starting_at(&self, server: usize) -> Self {
+        let (before, rest) = self.urls.split_at(server);
+        Self { urls: [rest, before].concat().into(), ..self.clone() }
+    }
+
     /// The same client as another user.
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
