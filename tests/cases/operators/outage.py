@@ -9,11 +9,11 @@ import kit
 import tools
 
 
-def begin(role):
+def begin(*roles):
     lab = tools.Lab(stores=3)
     for name in lab.cloud.stores[1:]:
         lab.cloud.kill(name)
-    for name in [] if tools.CONTROL else getattr(lab.cloud, role):
+    for name in [] if tools.CONTROL else [it for role in roles for it in getattr(lab.cloud, role)]:
         lab.cloud.kill(name).end()
     time.sleep(12)
     return lab
@@ -38,8 +38,8 @@ def first():
     return "not connected: h1" not in text, f"status says {verdict!r}; it names h1: {'h1' in text}"
 
 
-def query(role):
-    lab = begin(role)
+def query(*roles):
+    lab = begin(*roles)
     replies = [
         lab.api.call("POST", "/meshgate/v1/hosts/h0/query", {"query": "versions"}, server=it) for it in lab.cloud.apis
     ]
@@ -55,4 +55,8 @@ def servers():
     return query("apis")
 
 
-kit.play(blame, first, relays, servers)
+def both():
+    return query("relays", "apis")
+
+
+kit.play(blame, first, relays, servers, both)
