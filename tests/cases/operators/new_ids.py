@@ -7,13 +7,11 @@ In the controls it has joined before the backup.
 import time
 
 import kit
-
-# isort: split
-import tools
+from kit import tools
 
 
-def begin():
-    lab = tools.Lab(hosts=2, later=["h1"])
+def begin(**layout):
+    lab = tools.Lab(hosts=2, later=["h1"], **layout)
     network = lab.network("red", "172.20.1.0/24")
     sink = lab.vm("red", network, "h0")
     lab.cloud.backup()
@@ -55,4 +53,21 @@ def silent():
     return names, f"all is well, and every host has answered; silent_hosts is {names}"
 
 
-kit.play(crash, silent)
+def whois():
+    """It hears no relay from before the restore, and goes on serving an erased port of a provider network."""
+    lab, _, _ = begin(cable=["h0", "h1"])
+    source = lab.vm("red", lab.provider("red", "172.30.0.0/24"), "h1")
+    machine, flags = lab.machine("machine", "172.30.0.200"), kit.save_fleet(lab)
+    time.sleep(2)
+    lab.cloud.cut("h1", lab.cloud.relays)
+    lab.lose_store_disks()
+    kit.restore(lab, flags)
+    time.sleep(13)
+    senders = {address for address, _ in tools.send(source, machine)}
+    answer = lab.ask(f"whois {source.ip}")
+    holders = [it["id"] for it in answer["holders"]]
+    is_wrong = senders and answer["certain"] and source.port not in holders
+    return is_wrong, f"the wire gets packets from {senders}; whois names {holders}, certain: {answer['certain']}"
+
+
+kit.play(crash, silent, whois)

@@ -77,12 +77,15 @@ pub async fn run(
     output.print(&reply.context("cannot read the first API server's ledger")?.json()?, render)
 }
 
-/// Has those of these API servers that answer read the hosts' counts now. Returns the hosts that any did not hear.
-pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>) -> Vec<String> {
+/// Has these API servers read the hosts' counts now. Returns the hosts that each did not hear.
+pub(super) async fn read_hosts(
+    client: &Client,
+    servers: std::ops::Range<usize>,
+) -> Vec<Result<Vec<String>, meshgate_client::Error>> {
     let request = Request::get(format!("/meshgate/v1/usage?port={}", Uuid::nil()));
     let ask = async |server| client.attempt(server, &request).await.into_result()?.json::<Usage>();
     let unheard = |it: Usage| it.unheard_now.unwrap_or(it.silent_hosts);
-    join_all(servers.map(ask)).await.into_iter().flatten().flat_map(unheard).collect()
+    join_all(servers.map(ask)).await.into_iter().map(|it| it.map(unheard)).collect()
 }
 
 fn render(Usage { from, to, counted_since, silent_hosts, gaps, rows, .. }: &Usage) -> String {

@@ -46,6 +46,11 @@ pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
         all.extend(all.values().copied().min().map(|least| (ANY_HOST, least)));
         all
     });
+    // A restore may have given a host another id, and that host then acts on what it had under its former one.
+    let by_others = LazyCell::new(|| match view.hosts_before_epoch().next() {
+        Some(_) => Revision::ZERO,
+        None => view.live_revision(),
+    });
     let mut open = db.prepare_cached(
         "SELECT rowid, json, ended, revision, host FROM lingering WHERE until IS NULL",
     )?;
@@ -55,7 +60,9 @@ pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
         let is_carried = passes_gateways(&serde_json::from_str(&json)?);
         // Any host may send for a virtual IP, a load balancer or a subnet.
         let host = host.map(|it| HostId(it.cast_unsigned())).or(is_carried.then_some(ANY_HOST));
-        let applied = host.and_then(|it| by_each.get(&it).copied()).unwrap_or(view.live_revision());
+        let applied = host.map_or(view.live_revision(), |it| {
+            by_each.get(&it).copied().unwrap_or_else(|| *by_others)
+        });
         let is_known = applied.0 >= revision || is_carried && view.cleared_revision().0 >= revision;
         if is_known && now - ended <= USUAL_DELAY_MS {
             db.prepare_cached("DELETE FROM lingering WHERE rowid = ?")?.execute([row])?;
