@@ -28,6 +28,7 @@ pub struct IdempotencyKey {
     request: [u8; 8],
     caller: Caller,
     path: String,
+    max_unnamed_bytes: usize,
 }
 
 impl IdempotencyKey {
@@ -40,6 +41,7 @@ impl IdempotencyKey {
             request: request.to_le_bytes(),
             caller: caller.clone(),
             path: path.to_owned(),
+            max_unnamed_bytes: MAX_UNNAMED_BYTES,
         }
     }
 
@@ -51,10 +53,15 @@ impl IdempotencyKey {
         Self { request: query.split('&').filter(matters).fold(self.request, add), ..self }
     }
 
+    /// The same, for a reply that names no resource and is no larger than its change.
+    pub fn with_whole_reply(self) -> Self {
+        Self { max_unnamed_bytes: usize::MAX, ..self }
+    }
+
     pub(super) fn saved_reply(&self, response: &Response, format: Format) -> SavedReply {
         let named = (response.body.len() > MAX_WHOLE_BYTES).then(|| ids_in(&response.body));
         let whole =
-            if response.body.len() > MAX_UNNAMED_BYTES { &b"{}"[..] } else { &response.body };
+            if response.body.len() > self.max_unnamed_bytes { &b"{}"[..] } else { &response.body };
         let body = match named.flatten() {
             // An older server would wrap it in that empty name.
             Some(KeptBody::One(name, _)) if name.is_empty() && format < Format::FOURTH => {

@@ -221,6 +221,29 @@ async fn a_key_stands_for_its_query_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_comes_again_under_its_key_undoes_no_later_one() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let order = async |method, key: &str, body: &Value| {
+        let request = api.request("admin", method, "/meshgate/v1/hosts");
+        send(request.header("Idempotency-Key", key).json(body)).await
+    };
+    let host =
+        |n| json!({"name": format!("h{n}"), "tunnel": format!("127.0.0.1:{n}"), "role": "host"});
+    let enrolment = json!({"hosts": Value::from_iter((1..=50).map(host))});
+    let first = order(Method::POST, "enrol", &enrolment).await;
+    send(api.request("admin", Method::DELETE, "/meshgate/v1/hosts/h1")).await;
+    assert_eq!(order(Method::POST, "enrol", &enrolment).await.body, first.body);
+    for zone in ["old", "new", "old"] {
+        let change = json!({"names": ["h2"], "zone": zone});
+        assert_eq!(order(Method::PUT, zone, &change).await.status, 204);
+    }
+    let hosts = api.get("admin", "/meshgate/v1/hosts").await.body["hosts"].take();
+    assert_eq!(hosts.as_array().unwrap().len(), 49);
+    assert_eq!([&hosts[0]["name"], &hosts[0]["zone"]], ["h2", "new"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_body_is_read_while_its_login_waits() {
     let site = Site::new().await;
     let api = site.server(&[]).await;

@@ -14,7 +14,7 @@ use super::Operator;
 use crate::{
     audit::Event,
     engine::{Effort, with_effort},
-    http::{Reply, Server, body::MAX_BODY_BYTES, idempotency::idempotency_key},
+    http::{Reply, Server, body::MAX_BODY_BYTES},
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
@@ -57,14 +57,16 @@ pub(super) async fn enrol(mut operator: Operator) -> Result<Reply, Reply> {
     let Enrolment { hosts } =
         serde_json::from_slice(&body).map_err(|e| Error::invalid("hosts", e))?;
     operator.server.refuse_if(Server::why_not_founded).await?;
-    // Enrolling twice is enrolling once, so it needs no key.
-    Ok(write(operator, Work::Enrol(hosts), None).await)
+    // Credentials are made from the reply, so a replay must have all of it.
+    let key = operator.key_for(&body)?.map(IdempotencyKey::with_whole_reply);
+    Ok(write(operator, Work::Enrol(hosts), key).await)
 }
 
 pub(super) async fn change(mut operator: Operator) -> Result<Reply, Reply> {
     let body = operator.upload.finish(MAX_BODY_BYTES).await?;
     let change = serde_json::from_slice(&body).map_err(|e| Error::invalid("body", e))?;
-    Ok(write(operator, Work::ChangeHosts(change), None).await)
+    let key = operator.key_for(&body)?;
+    Ok(write(operator, Work::ChangeHosts(change), key).await)
 }
 
 pub(super) async fn join(mut operator: Operator) -> Result<Reply, Reply> {
@@ -72,7 +74,7 @@ pub(super) async fn join(mut operator: Operator) -> Result<Reply, Reply> {
     let Join { host, retirements } =
         serde_json::from_slice(&body).map_err(|e| Error::invalid("host", e))?;
     operator.server.refuse_if(Server::why_not_founded).await?;
-    let key = idempotency_key(&operator.parts, &operator.principal.caller, &body)?;
+    let key = operator.key_for(&body)?;
     Ok(write(operator, Work::Join(host, retirements), key).await)
 }
 

@@ -76,6 +76,10 @@ impl FromRequest<Arc<Server>> for Operator {
 }
 
 impl Operator {
+    fn key_for(&self, body: &[u8]) -> Result<Option<IdempotencyKey>, Error> {
+        idempotency_key(&self.parts, &self.principal.caller, body)
+    }
+
     fn parameter<T: std::str::FromStr>(&self, name: &str) -> Result<Option<T>, Error> {
         let parse = |text: &String| {
             text.parse().map_err(|_| Error::invalid(name, format_args!("'{text}' is not valid")))
