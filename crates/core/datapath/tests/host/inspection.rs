@@ -153,6 +153,17 @@ pub fn follow(world: &World, agent: usize, query: TraceQuery) -> TraceOutcome {
 }
 
 #[test]
+fn a_trace_on_an_external_network_finds_the_gateways_as_its_guest_does() {
+    let mut world = World::new();
+    world.edit_subnet(Id(101), |it| it.public_pools = Some(Default::default()));
+    world.edit(|cloud| cloud.router(ROUTER).is_uplink = true);
+    let vm = world.vm(0, "10.0.0.5");
+    let mac = world.ask(vm, "10.0.0.100").unwrap();
+    let steps = trace(&world, 0, &from(vm, "10.0.0.100")).steps;
+    assert!(steps.iter().any(|it| it.detail == format!("10.0.0.100 is at {mac}")), "{steps:?}");
+}
+
+#[test]
 fn a_trace_does_not_take_the_wait_for_a_first_range_for_a_drop() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

@@ -98,6 +98,11 @@ pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<S
     }
 }
 
+/// On an external network, the gateways have the addresses of routers and floating IPs.
+pub fn uplink(view: &View<'_>, address: IpAddr) -> Option<Mac> {
+    Some(view.tenant.uplink_towards(view.port.network, address)?.mac)
+}
+
 fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
     let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| view.tenant.cidr(ip.subnet));
     subnets.find(|cidr| cidr.contains(&address))
@@ -125,9 +130,7 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     neighbours::asked(request, statement, arp.target_ip.into(), effects);
     let mac = resolve(view, arp.target_ip);
     let mac = mac.or_else(|| dhcp::server_mac(request, arp.target_ip, effects));
-    // On an external network, the gateways have the addresses of routers and floating IPs.
-    let uplink = || view.tenant.uplink_towards(view.port.network, arp.target_ip.into());
-    let mac = mac.or_else(|| uplink().map(|it| it.mac));
+    let mac = mac.or_else(|| uplink(view, arp.target_ip.into()));
     let Some(mac) = mac else { return neighbours::unknown(request, arp.target_ip.into(), effects) };
     Verdict::Local(Some(request.reply(&services::arp_reply(&arp, mac))))
 }
