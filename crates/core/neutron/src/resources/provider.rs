@@ -155,8 +155,11 @@ pub fn require_overlay(tenant: &Tenant, network: Id, what: &str) -> Result<()> {
         "Network {} is bridged to a physical one, where only VMs can have ports",
         tenant.uuid(network)
     );
-    let is_bridged = tenant.get(network).is_some_and(|it: &Network| it.object.segment.is_some());
-    if is_bridged { Err(Error::senseless(what, reason)) } else { Ok(()) }
+    if is_bridged(tenant, network) { Err(Error::senseless(what, reason)) } else { Ok(()) }
+}
+
+pub fn is_bridged(tenant: &Tenant, network: Id) -> bool {
+    tenant.get(network).is_some_and(|it: &Network| it.object.segment.is_some())
 }
 
 fn read(

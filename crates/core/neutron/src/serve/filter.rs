@@ -222,7 +222,7 @@ fn equals(value: &Value, text: &str) -> bool {
         Value::String(string) => string == text,
         Value::Bool(true) => text.eq_ignore_ascii_case("true") || text == "1",
         Value::Bool(false) => text.eq_ignore_ascii_case("false") || text == "0",
-        Value::Number(number) => number.as_i64() == text.parse().ok(),
+        Value::Number(number) => number.as_f64() == text.parse().ok(),
         Value::Array(items) => items.iter().any(|item| equals(item, text)),
         Value::Null | Value::Object(_) => false,
     }

@@ -86,6 +86,22 @@ fn a_routers_ipv6_address_counts_as_used() {
 }
 
 #[test]
+fn a_filter_reads_a_fraction() {
+    let mut api = Api::new();
+    let pool = |version| {
+        let monitor = json!({"type": "HTTP", "delay": 1, "timeout": 1, "max_retries": 1, "http_version": version});
+        json!({"protocol": "HTTP", "lb_algorithm": "ROUND_ROBIN", "healthmonitor": monitor})
+    };
+    let subnet = api.routed("10.1.0.0/24").subnet;
+    crate::invariants::balancer(
+        &mut api,
+        json!({"vip_subnet_id": subnet, "pools": [pool(1.0), pool(1.1)]}),
+    );
+    let found = api.get("lbaas/healthmonitors?http_version=1.1&fields=http_version");
+    assert_eq!(found["healthmonitors"], json!([{"http_version": 1.1}]));
+}
+
+#[test]
 fn an_empty_domain_name_is_passed_on_to_withhold_the_domain() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

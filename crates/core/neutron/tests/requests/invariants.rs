@@ -148,6 +148,19 @@ fn a_member_without_a_subnet_id_is_the_port_that_the_vips_routers_lead_to() {
 }
 
 #[test]
+fn no_member_can_be_on_a_provider_network() {
+    let mut api = Api::new();
+    let front = api.sign_in("admin").routed("10.1.0.0/24").subnet;
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "lab"});
+    let network = api.create("network", flat);
+    let subnet = api.subnet(&network, "10.2.0.0/24");
+    let member = json!({"address": "10.2.0.9", "protocol_port": 80, "subnet_id": subnet});
+    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [member]});
+    let body = json!({"loadbalancer": {"vip_subnet_id": front, "pools": [pool]}});
+    api.refused("POST lbaas/loadbalancers", body, 501, "provider network");
+}
+
+#[test]
 fn a_new_automatic_subnet_serves_only_its_service_types() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

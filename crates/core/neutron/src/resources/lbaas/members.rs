@@ -12,7 +12,9 @@ use super::{
 use crate::{
     Caller, Edit, Error, Request, Response, Tenant,
     http::{Field, Fields, Result},
-    resources::{Call, Collection, Nested, View, action::Arguments, subnets::SUBNETS},
+    resources::{
+        Call, Collection, Nested, View, action::Arguments, provider::is_bridged, subnets::SUBNETS,
+    },
     state::{
         Access, Common, Key, Kind, Port, Subnet,
         lbaas::{Balancer, Member, MemberPool},
@@ -150,6 +152,7 @@ pub(super) fn find_subnet(
             "It is a load balancer's VIP"
         }
         () if own().any(|it| it == id) => return Ok(Some(id)),
+        () if is_bridged(tenant, subnet.network) => "It is on a provider network",
         () if vip.is_some_and(|it| subnet.cidr.contains(&it)) => "Its subnet overlaps the VIP's",
         () if subnet.gateway.is_none() && subnet.host_routes.is_empty() => {
             "Its subnet has no route back to the VIP"
