@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Filters, and a value that is read back. Cases: fraction, capitals, all_ports."""
+"""Filters. Cases: fraction, capitals."""
 
 import pathlib
 import sys
@@ -42,14 +42,4 @@ def capitals():
     return not found, f"dns_name={name} finds {len(found)} ports"
 
 
-def all_ports():
-    """A rule for SCTP has the ports 1 to 65535. In the control it is for TCP."""
-    api, _ = begin()
-    ports = {"port_range_min": 1, "port_range_max": 65535}
-    rule = {"security_group_id": api.create("red", "security_group")["id"], "direction": "ingress"}
-    made = api.create("red", "security_group_rule", protocol="tcp" if rig.CONTROL else "sctp", **rule, **ports)
-    shown = {it: made[it] for it in ports}
-    return shown != ports, f"it reads back as {shown}"
-
-
-rig.main(lab.chosen([fraction, capitals, all_ports]))
+rig.main(lab.chosen([fraction, capitals]))

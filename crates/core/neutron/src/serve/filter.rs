@@ -161,6 +161,7 @@ fn spellings(name: &str, text: &str) -> Result<Vec<Option<String>>> {
         _ if FLAGS.contains(&name) => field.boolean()?.to_string(),
         _ if NUMBERS.contains(&name) => field.integer()?.to_string(),
         "mac_address" => field.mac().map_or(text.into(), |mac| mac.to_string()),
+        "dns_name" | "dns_domain" => text.to_ascii_lowercase(),
         "ethertype" => matching::show_ethertype(matching::read_ethertype(field)?).into(),
         "protocol" => return Ok(vec![matching::read_any_protocol(field)?.1]),
         "cidr" | "normalized_cidr" => field.any_prefix()?.trunc().to_string(),

@@ -102,6 +102,18 @@ fn a_filter_reads_a_fraction() {
 }
 
 #[test]
+fn a_filter_finds_a_dns_name_as_it_was_given() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({"dns_domain": "Corp.example."}));
+    let port = api.create("port", json!({"network_id": network, "dns_name": "DB"}));
+    assert_eq!(api.get("ports?dns_name=DB&fields=id")["ports"], json!([{"id": port}]));
+    assert_eq!(
+        api.get("networks?dns_domain=Corp.example.&fields=id")["networks"],
+        json!([{"id": network}])
+    );
+}
+
+#[test]
 fn an_empty_domain_name_is_passed_on_to_withhold_the_domain() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));
