@@ -198,3 +198,31 @@ fn a_client_that_comes_back_without_a_name_does_not_own_its_earlier_visits_flows
         assert_ne!(receiver(&mut site, &open), Some(open.server));
     }
 }
+
+/// Seed 7000025000183.
+#[test]
+fn a_client_keeps_the_members_that_it_has_had_without_a_name_under_a_binding_that_was_never_active()
+{
+    let is_kept = |is_activated: bool| {
+        let mut site = Site::new(false, 1);
+        site.world.hosts[2].hypervisor.lacks_hook = true;
+        site.world.edit(|cloud| cloud.prepare(site.client, 2));
+        site.world.migrate(site.client, 2);
+        site.world.send_rarp(site.client);
+        let client = site.client.into();
+        let open = super::datagrams::connect_slowly(&mut site, client, VIP);
+        if is_activated {
+            site.world.edit(|cloud| cloud.bind(site.client, 2));
+        }
+        site.add_member();
+        site.edit_member(0, |it| it.weight = 0);
+        site.world.move_to(site.client, 1);
+        receiver(&mut site, &open) != Some(site.members[1].1.into())
+    };
+    assert!(is_kept(true));
+    let is_kept = is_kept(false);
+    meshgate_testkit::expect_failure(
+        "a-udp-flow-changes-members-after-a-host-without-the-hook",
+        || assert!(is_kept),
+    );
+}
