@@ -142,7 +142,9 @@ impl<'a> Batch<'a> {
         }
         let shrinks = || self.draft.tenant().stored_bytes() < bytes && !self.has_gained(touched);
         let frees = changes && (write.work.takes_away() || shrinks());
-        let needs_room = (changes || write.key.is_some()) && !frees && !write.work.cannot_wait();
+        // The renewal of a certificate is an enrolment that changes nothing.
+        let saves_reply = write.key.is_some() && !matches!(write.work, Work::Enrol(_));
+        let needs_room = (changes || saves_reply) && !frees && !write.work.cannot_wait();
         if needs_room && let Err(refusal) = self.check_room(write) {
             self.draft.roll_back(savepoint);
             self.addresses = addresses;

@@ -156,6 +156,20 @@ fn a_full_store_retires_a_host() {
 }
 
 #[test]
+fn a_full_store_enrols_a_known_host_again_and_no_new_one() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let [known, new] = [("known", 1), ("new", 2)]
+        .map(|(name, port)| Host::new(name, ([127, 0, 0, 2], port).into(), HostRole::Host));
+    rig.run(0, plain(Work::Enrol(vec![known.clone()])));
+    report_size(&mut rig, 10 * MIB - 1);
+    for (host, status) in [(known, 200), (new, 503)] {
+        let keyed = write("admin", "POST", "networks", json!({}), Some(&host.name));
+        let enrol = meshgate_writer::Write { work: Work::Enrol(vec![host]), ..keyed };
+        assert_eq!(rig.run(0, enrol).response.status, status);
+    }
+}
+
+#[test]
 fn a_full_store_refuses_other_updates_that_name_a_host() {
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-1"})), 200);
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-0", "name": "longer"})), 503);
