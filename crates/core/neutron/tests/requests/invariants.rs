@@ -141,10 +141,9 @@ fn a_member_without_a_subnet_id_is_the_port_that_the_vips_routers_lead_to() {
         change(&mut api, verb, subnet);
         assert_eq!(members(&mut api), expected, "after {verb}");
     }
-    for is_up in [false, true] {
-        api.ok(&format!("PUT routers/{router}"), json!({"router": {"admin_state_up": is_up}}));
-        assert_eq!(members(&mut api), [false, is_up]);
-    }
+    // An API server of release 0.3.0 would not give a member its port back.
+    api.ok(&format!("PUT routers/{router}"), json!({"router": {"admin_state_up": false}}));
+    assert_eq!(members(&mut api), [false, true]);
 }
 
 #[test]

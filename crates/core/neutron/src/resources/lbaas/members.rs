@@ -162,7 +162,7 @@ pub(super) fn find_subnet(
     Err(unsupported(format_args!("the member {address}"), why))
 }
 
-/// Whether a member's subnet is the one that it names, or a VIP's, or joined to those by a router that is up.
+/// Whether a member's subnet is the one that it names, or a VIP's, or joined to those by a router.
 pub(super) fn is_in_reach(tenant: &Tenant, member: &Member) -> bool {
     let model::Member { pool, address, .. } = member.object;
     let Some((subnet, balancer)) = member.subnet.zip(balancer_of(tenant, pool)) else {
@@ -172,7 +172,7 @@ pub(super) fn is_in_reach(tenant: &Tenant, member: &Member) -> bool {
     let leads_there =
         |router| tenant.connected_subnet(router, address.into()).is_some_and(|it| it.0 == subnet);
     let mut routers = starts().flat_map(|it| tenant.routers_on(it));
-    starts().any(|it| it == subnet) || routers.any(|(id, it)| it.object.up && leads_there(id))
+    starts().any(|it| it == subnet) || routers.any(|(id, _)| leads_there(id))
 }
 
 fn balancer_of(tenant: &Tenant, pool: Id) -> Option<&Balancer> {

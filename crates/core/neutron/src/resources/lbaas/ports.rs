@@ -36,11 +36,6 @@ pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()>
             let members = [members_on(edit, id), children(edit, id, Kind::Member)];
             members.concat().into_iter().for_each(|it| resolve(edit, it));
         }
-        (Some(Resource::Router(old)), Some(Resource::Router(new)))
-            if old.object.up != new.object.up =>
-        {
-            members_adrift(edit).into_iter().for_each(|it| resolve(edit, it));
-        }
         (Some(Resource::Port(_)), _) | (_, Some(Resource::Port(_))) => {
             let old = old.and_then(Port::of);
             check_vip(edit, id, old)?;
@@ -125,7 +120,7 @@ fn members_near(tenant: &Tenant, id: Id, old: Option<&Port>) -> Vec<Id> {
     members
 }
 
-/// The members that may have gained or lost a port by a change of a router.
+/// The members that may have gained or lost a port by a change of a router's interface.
 fn members_adrift(tenant: &Tenant) -> Vec<Id> {
     let is_adrift = |it: &Member| it.object.port.is_none() || !members::is_in_reach(tenant, it);
     tenant.all::<Member>().filter(|(_, it)| is_adrift(it)).map(|it| it.0).collect()
