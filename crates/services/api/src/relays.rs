@@ -35,7 +35,7 @@ const LAGS_TIME: Duration = Duration::from_secs(1);
 /// Long enough for an agent to capture packets for a while.
 const QUERY_TIME: Duration = Duration::from_secs(30);
 const MAX_QUEUED_QUESTIONS: usize = 256;
-const SURVEY_TIME: Duration = Duration::from_secs(1);
+pub const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// How many agents one survey asks at a time.
 const SURVEY_WIDTH: usize = 32;
 const READ_BYTES: usize = 16 << 10;
@@ -99,10 +99,20 @@ impl Links {
 
     /// The answers of many agents to one question, in any order. `None` for one that is silent for a second.
     pub async fn survey(&self, hosts: Vec<HostId>, query: &Query) -> Vec<(HostId, Option<Answer>)> {
+        self.survey_within(SURVEY_TIME, hosts, query).await
+    }
+
+    /// The same, with this `patience` for each.
+    pub async fn survey_within(
+        &self,
+        patience: Duration,
+        hosts: Vec<HostId>,
+        query: &Query,
+    ) -> Vec<(HostId, Option<Answer>)> {
         let body = &serde_json::json!(query).to_string();
         let ask = |host| async move {
             let _place = self.surveyed.acquire().await;
-            let answer = timeout(SURVEY_TIME, self.query(host, body)).await.ok().flatten();
+            let answer = timeout(patience, self.query(host, body)).await.ok().flatten();
             (host, answer.and_then(|it| serde_json::from_str(&it).ok()))
         };
         stream::iter(hosts).map(ask).buffer_unordered(SURVEY_WIDTH).collect().await

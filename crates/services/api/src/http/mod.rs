@@ -64,6 +64,7 @@ pub struct Server {
     admins_reads: Background<String>,
     large_requests: Gate<String>,
     surveys: Gate<String>,
+    last_surveys: Gate<String>,
     tracers: trace::Tracers,
 }
 
@@ -84,6 +85,7 @@ impl Server {
             admins_reads: Background::default(),
             large_requests: Gate::new(LARGE_REQUESTS),
             surveys: Gate::new(1),
+            last_surveys: Gate::new(statistics::MAX_LAST_SURVEYS),
             args,
             identity,
             engine,

@@ -12,9 +12,14 @@ use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use super::Server;
+use crate::relays::SURVEY_TIME;
 
 /// How long a request may wait for its turn and take.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a listener's deletion waits for its totals. With the write's own time, that is under 5 s.
+const LAST_TIME: Duration = Duration::from_millis(400);
+/// How many of a project's deletions do so at once. Clients delete listeners side by side.
+pub const MAX_LAST_SURVEYS: usize = 32;
 /// How fast one project's requests may save totals, so that they fill no store with history.
 const SAVED_BYTES_PER_S: f64 = (1 << 20) as f64;
 
@@ -36,23 +41,42 @@ struct Survey {
 
 /// Replaces those sources by their sum.
 pub async fn gather(server: &Server, caller: &Caller, read: Response) -> Result<Response, Error> {
-    let Ok(Sources { of, hosts, listeners }) = serde_json::from_slice(&read.body) else {
-        return Ok(read);
-    };
+    let Ok(sources) = serde_json::from_slice(&read.body) else { return Ok(read) };
     let gathering = async {
         let _turn = server.surveys.enter(caller.project.clone()).await;
-        loop {
-            let before = server.engine.current().await?;
-            let of = before.locate(of).ok_or_else(Error::no_such_path)?;
-            let listeners = Vec::from_iter(listeners.iter().filter_map(|&it| before.locate(it)));
-            let Survey { readings, active } = survey(server, &before, &hosts, &listeners).await?;
-            if let Some(totals) = save(server, &before, (of, &listeners), &readings).await? {
-                return Ok::<_, Error>(Traffic { active_connections: active, ..totals });
-            }
-        }
+        sum_of(server, sources, SURVEY_TIME).await
     };
     let sum = timeout(PATIENCE, gathering).await.map_err(|_| no_answer())??;
     Ok(Response::json(200, &json!({"stats": sum})))
+}
+
+/// Saves the totals of a listener that is about to be deleted, as far as its hosts give them at once.
+pub async fn save_last(
+    server: &Server,
+    caller: &Caller,
+    read: impl Future<Output = Result<Response, Error>>,
+) {
+    let saving = async {
+        let _place = server.last_surveys.enter(caller.project.clone()).await;
+        let sources = serde_json::from_slice(&read.await.ok()?.body).ok()?;
+        sum_of(server, sources, LAST_TIME / 2).await.ok()
+    };
+    let _ = timeout(LAST_TIME, saving).await;
+}
+
+/// It waits for each host with this `patience`.
+async fn sum_of(server: &Server, sources: Sources, patience: Duration) -> Result<Traffic, Error> {
+    let Sources { of, hosts, listeners } = sources;
+    loop {
+        let before = server.engine.current().await?;
+        let of = before.locate(of).ok_or_else(Error::no_such_path)?;
+        let listeners = Vec::from_iter(listeners.iter().filter_map(|&it| before.locate(it)));
+        let Survey { readings, active } =
+            survey(server, &before, &hosts, &listeners, patience).await?;
+        if let Some(totals) = save(server, &before, (of, &listeners), &readings).await? {
+            return Ok(Traffic { active_connections: active, ..totals });
+        }
+    }
 }
 
 fn no_answer() -> Error {
@@ -65,6 +89,7 @@ async fn survey(
     view: &View,
     own: &[HostId],
     listeners: &[ObjectRef],
+    patience: Duration,
 ) -> Result<Survey, Error> {
     let former = listeners.iter().flat_map(|&it| view.hosts_with_totals(it));
     let hosts =
@@ -72,7 +97,8 @@ async fn survey(
     let query =
         |of: &[ObjectRef]| Query::Traffic { listeners: of.iter().map(|it| it.uuid()).collect() };
     let (mut found, mut is_heard, mut older) = (Survey::default(), own.is_empty(), Vec::new());
-    for (host, answer) in server.links.survey(hosts.into_iter().collect(), &query(listeners)).await
+    for (host, answer) in
+        server.links.survey_within(patience, hosts.into_iter().collect(), &query(listeners)).await
     {
         let Some(Answer::Traffic { sum, meters }) = answer else { continue };
         found.active = found.active.saturating_add(sum.active_connections);
@@ -82,7 +108,9 @@ async fn survey(
     }
     // Release 0.3.0 gives only the sum of the listeners that it is asked about.
     for &listener in listeners {
-        for (host, answer) in server.links.survey(take(&mut older), &query(&[listener])).await {
+        for (host, answer) in
+            server.links.survey_within(patience, take(&mut older), &query(&[listener])).await
+        {
             let Some(Answer::Traffic { sum, .. }) = answer else { continue };
             found.readings.extend(unnamed_meter(host, listener, sum).map(|it| (host, it)));
             older.push(host);
