@@ -5,6 +5,6 @@
   It was listed by another subnet (EB12a), by a port's DHCP option (EB12b), or by an external subnet (EB12c).
 - **Cause:** [D2](D2-address-that-a-route-names.md)'s check read only the address's own subnet, and public addresses are drawn by their claims, which did not ask.
 - **Fix:** an index has each address that a subnet or a DHCP option tells guests of. Both ways of drawing pass over those.
-- **Test:** `no_project_is_given_an_address_that_another_subnet_or_anothers_dhcp_option_names`, the one after it, and the cases.
+- **Test:** `no_guest_is_given_an_address_that_another_subnet_or_the_owners_dhcp_option_names`, `no_project_is_given_the_public_address_of_a_name_server`, and the cases.
 - **Cost:** such an address is also passed over where the subnet that lists it means another network's.
-- **Left:** a guest project's options count only on their own network, and not on an external one. Otherwise a project could keep public addresses from all others, outside its quota.
+- **Left:** [a guest project's options](FA6-dhcp-options-kept-a-pool-from-others.md) do not count.

@@ -43,7 +43,6 @@ pub use meshgate_model::Shares;
 pub use nova::{Delivery, EventName, Notifier, NovaEvent};
 pub use seen::Seen;
 pub use settings::Settings;
-pub use totals::unnamed_meter;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
     ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,

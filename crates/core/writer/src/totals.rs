@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{HostId, Id, ObjectRef, Transaction};
+use meshgate_model::{HostId, Id, Object, ObjectRef, TenantId, Transaction};
 use meshgate_neutron::state::lbaas::Listener;
 use meshgate_schema::Schema;
 use meshgate_wire::admin::{ListenerMeter, Traffic};
+use siphasher::sip::SipHasher13;
 
 use crate::{View, global::GlobalKey};
 
@@ -60,29 +61,19 @@ impl Counts {
     }
 }
 
-/// What a host of release 0.3.0 has counted for a listener. It does not name that meter.
-pub fn unnamed_meter(host: HostId, listener: ObjectRef, totals: Traffic) -> Option<ListenerMeter> {
-    let meter = ListenerMeter { id: unnamed_id(host), listener: listener.uuid(), totals };
-    (Counts::of(totals) != Counts::default()).then_some(meter)
-}
-
-fn unnamed_id(host: HostId) -> u64 {
-    !host.0
-}
-
 impl Totals {
     /// `before` is what was saved before the host was asked. Any other meter of its that is in there has ended.
     /// But a meter keeps its counts when it gains or loses its name, so without one only a fall shows its end.
-    fn note(&mut self, before: &Self, host: HostId, meter: &ListenerMeter) {
+    fn note(&mut self, before: &Self, (host, unnamed): (HostId, u64), meter: &ListenerMeter) {
         let read = Counts::of(meter.totals);
         let mut highest = read;
         self.meters.retain(|id, &mut (on, counts)| {
-            let is_unnamed = [*id, meter.id].contains(&unnamed_id(host));
+            let is_unnamed = [*id, meter.id].contains(&unnamed);
             let has_ended = before.meters.get(id).is_some_and(|&(_, then)| match is_unnamed {
                 true => then.with(read, u64::max) != read,
                 false => *id != meter.id,
             });
-            if on != host {
+            if on != host && *id != meter.id && *id != unnamed {
                 return true;
             } else if has_ended {
                 self.ended = self.ended.with(counts, u64::saturating_add);
@@ -102,6 +93,25 @@ impl Totals {
 }
 
 impl View {
+    /// What a host of release 0.3.0 has counted for a listener. It does not name that meter.
+    pub fn unnamed_meter(
+        &self,
+        host: HostId,
+        listener: ObjectRef,
+        totals: Traffic,
+    ) -> Option<ListenerMeter> {
+        let meter = ListenerMeter { id: self.unnamed_id(host), listener: listener.uuid(), totals };
+        (Counts::of(totals) != Counts::default()).then_some(meter)
+    }
+
+    /// It follows the host's name, since a host that is enrolled again keeps its meters.
+    fn unnamed_id(&self, host: HostId) -> u64 {
+        match self.tenant(TenantId::FLEET).and_then(|fleet| fleet.get(Id(host.0))) {
+            Some(Object::Host(it)) => SipHasher13::new().hash(it.name.as_bytes()),
+            _ => !host.0,
+        }
+    }
+
     /// The hosts that have counted for a listener, whether or not they still have its project.
     pub fn hosts_with_totals(&self, listener: ObjectRef) -> impl Iterator<Item = HostId> {
         self.totals.get(&listener).into_iter().flat_map(|it| it.meters.values().map(|it| it.0))
@@ -135,7 +145,7 @@ impl View {
                 [before, self].map(|it| it.totals.get(&listener).unwrap_or(&none));
             let mut totals = Some(saved).filter(|it| it.ended == before.ended)?.clone();
             for (host, meter) in by_listener.remove(&listener.uuid()).unwrap_or_default() {
-                totals.note(before, *host, meter);
+                totals.note(before, (*host, self.unnamed_id(*host)), meter);
             }
             sum = sum.plus(totals.sum());
             // The rest of a full store is for moves and deletions.

@@ -10,7 +10,9 @@ use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
 use crate::{
     ClaimLimits, Claims, Edit, Error, Guard, PublicSubnet, Tenant,
     resources::public,
-    state::{Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
+    state::{
+        Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router, Subnet,
+    },
 };
 
 /// The router of retired ports that were a floating IP's.
@@ -119,7 +121,7 @@ fn add(
     router: Id,
     claim: impl Fn(&mut dyn Claims, &PublicSubnet, ObjectRef) -> Option<Ipv4Addr>,
 ) -> Option<()> {
-    let network = gateway(edit, router)?.network;
+    let PublicAddress { network, subnet: first, .. } = gateway(edit, router)?;
     let is_own = network.tenant == edit.id();
     let provider = if is_own {
         Tenant::clone(edit)
@@ -127,8 +129,12 @@ fn add(
         edit.others(Guard::Derived).tenant(network.tenant)?
     };
     let owner = edit.object_ref(router);
-    let public = provider.ids(Key::Names(network.id, Kind::Subnet)).find_map(|id| {
-        let subnet = public::subnet(&provider, id)?;
+    // An admin may have put the router on a subnet that is kept for others.
+    let may_use = |(id, it): &(Id, &Subnet)| {
+        *id == first.id || it.rank_for("network:router_gateway").is_some()
+    };
+    let public = provider.naming::<Subnet>(network.id).filter(may_use).find_map(|(id, _)| {
+        let subnet = public::drawable(&provider, id)?;
         let address = claim(edit.claims, &subnet, owner)?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;

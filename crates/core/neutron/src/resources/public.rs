@@ -15,7 +15,7 @@ use crate::{
     directory,
     http::{Field, Result},
     state::{
-        Access, Key, Network, Pool, Port, PublicAddress, Resource, Subnet,
+        Access, Key, Network, Pool, PublicAddress, Resource, Subnet,
         numbers::{address_at, number_of},
     },
 };
@@ -40,6 +40,12 @@ pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
     Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
 }
 
+/// The same, for a claim.
+pub fn drawable(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
+    let pools = drawn_from(owner, id).iter().filter_map(Pool::ipv4).collect();
+    Some(PublicSubnet { pools, ..subnet(owner, id)? })
+}
+
 /// A subnet's pools without the addresses at which its owner tells guests of a server. Those are given only by name.
 fn drawn_from(owner: &Tenant, subnet: Id) -> Vec<Pool> {
     let mut parts = Vec::new();
@@ -52,9 +58,8 @@ fn drawn_from(owner: &Tenant, subnet: Id) -> Vec<Pool> {
         // A random draw from a vast IPv6 pool meets none, and would begin in its first part.
         let is_vast = number_of(pool.end) - number_of(pool.start) > u32::MAX.into();
         let named = owner.scan(Key::Server(pool.start)..=Key::Server(pool.end));
-        for (key, id) in named.take_while(|_| !is_vast) {
-            let guest = owner.get(id).and_then(|it: &Port| it.object.project().guest());
-            if let (Key::Server(address), None) = (key, guest) {
+        for (key, _) in named.take_while(|_| !is_vast) {
+            if let Key::Server(address) = key {
                 let named = number_of(address);
                 parts.extend(from.zip(named.checked_sub(1)).and_then(|it| part(it.0, it.1)));
                 from = named.checked_add(1);
@@ -315,11 +320,7 @@ impl External {
                 return Err(outside_pools(address.into()));
             }
         }
-        let drawable = |id| {
-            let pools = drawn_from(&self.owner, id).iter().filter_map(Pool::ipv4).collect();
-            Some(PublicSubnet { pools, ..subnet(&self.owner, id)? })
-        };
-        Ok(ids.into_iter().filter_map(drawable).collect())
+        Ok(ids.into_iter().filter_map(|id| drawable(&self.owner, id)).collect())
     }
 }
 

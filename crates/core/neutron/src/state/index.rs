@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::{Kind, Port, Resource};
 
-/// So many addresses of a port's DHCP options count, so that a few ports cannot keep a whole pool from others.
+/// So many addresses of a port's DHCP options are indexed.
 const MAX_SERVERS: usize = 16;
 
 /// A way to find resources. Those that hold a digest can collide, so check what they find.
@@ -31,7 +31,7 @@ pub enum Key {
     Paired(Id, IpAddr),
     /// The routers that have a route by way of this address.
     NextHop(IpAddr),
-    /// The subnets and the ports whose guests are told of a server or a next hop at this address.
+    /// The subnets and the owner's ports whose guests are told of a server or a next hop at this address.
     Server(IpAddr),
     /// The port with this MAC on this network.
     Mac(Id, Mac),
@@ -277,6 +277,8 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend(object.placed_on().map(Key::Host));
     keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
     let options = port.dhcp_options.iter().chain(&port.dhcpv6_options);
+    // A guest's do not count. A few of its ports could keep a whole pool from all others.
+    let options = options.filter(|_| object.project() == model::Project::Owner);
     let items = options.flat_map(|it| it.value.split(','));
     let servers = items.filter_map(|it| it.trim().trim_matches(['[', ']']).parse().ok());
     keys.extend(BTreeSet::from_iter(servers.take(MAX_SERVERS).map(Key::Server)));

@@ -247,22 +247,35 @@ fn no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names() {
 }
 
 #[test]
-fn no_project_is_given_an_address_that_another_subnet_or_anothers_dhcp_option_names() {
+fn no_guest_is_given_an_address_that_another_subnet_or_the_owners_dhcp_option_names() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());
     let other = json!({"cidr": "10.1.0.0/24", "ip_version": 4, "dns_nameservers": ["10.0.0.2"]});
     let (elsewhere, _) = &shared(rig, other);
     let options = [
         ("admin", elsewhere, "dns-server", "10.0.0.3, 10.0.0.3"),
-        ("red", network, "classless-static-route", "10.9.0.0/16,10.0.0.5"),
-        ("red", elsewhere, "router", "10.0.0.6"),
+        ("admin", elsewhere, "classless-static-route", "10.9.0.0/16,10.0.0.4"),
+        ("red", elsewhere, "router", "10.0.0.5"),
     ];
     for (project, network, name, value) in options {
         let port = json!({"project_id": project, "network_id": network,
             "extra_dhcp_opts": [{"opt_name": name, "opt_value": value}]});
         assert_eq!(run(rig, post("admin", "port", port)).0, 201);
     }
-    assert_eq!(["green", "red"].map(|it| vm(rig, it, network).1), ["10.0.0.6", "10.0.0.5"]);
+    assert_eq!(["green", "admin"].map(|it| vm(rig, it, network).1), ["10.0.0.5", "10.0.0.2"]);
+}
+
+#[test]
+fn no_project_is_given_an_address_that_a_guests_dhcp_option_names() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let client = json!({"project_id": "red", "network_id": network,
+        "extra_dhcp_opts": [{"opt_name": "dns-server", "opt_value": "10.0.0.3"}]});
+    assert_eq!(run(rig, post("admin", "port", client)).0, 201);
+    let (_, address) = vm(rig, "green", network);
+    meshgate_testkit::expect_failure("a-guest-projects-name-server-goes-to-another", || {
+        assert_ne!(address, "10.0.0.3")
+    });
 }
 
 #[test]

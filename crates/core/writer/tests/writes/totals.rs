@@ -2,7 +2,6 @@
 
 use meshgate_model::{HostId, Outcome, Transaction};
 use meshgate_wire::admin::{ListenerMeter, Traffic};
-use meshgate_writer::unnamed_meter;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -81,7 +80,7 @@ fn a_meter_counts_once_whether_or_not_its_host_names_it() {
         let view = rig.servers[0].cache.view();
         let of = view.locate(listener).unwrap();
         let totals = Traffic { total_connections, ..Traffic::default() };
-        let meter = unnamed_meter(HostId(1), of, totals).unwrap();
+        let meter = view.unnamed_meter(HostId(1), of, totals).unwrap();
         let reading = (HostId(1), ListenerMeter { id: id.unwrap_or(meter.id), ..meter });
         let (sum, save) = view.add_up(view, (of, &[of]), &[reading]).unwrap();
         assert_eq!(sum.total_connections, expected, "{step}");

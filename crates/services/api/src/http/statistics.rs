@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem::take, time::Duration};
 use meshgate_model::{HostId, ObjectRef, Outcome};
 use meshgate_neutron::{Caller, Error, Response};
 use meshgate_wire::admin::{Answer, ListenerMeter, Query, Traffic};
-use meshgate_writer::{View, unnamed_meter};
+use meshgate_writer::View;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -112,7 +112,7 @@ async fn survey(
             server.links.survey_within(patience, take(&mut older), &query(&[listener])).await
         {
             let Some(Answer::Traffic { sum, .. }) = answer else { continue };
-            found.readings.extend(unnamed_meter(host, listener, sum).map(|it| (host, it)));
+            found.readings.extend(view.unnamed_meter(host, listener, sum).map(|it| (host, it)));
             older.push(host);
         }
     }

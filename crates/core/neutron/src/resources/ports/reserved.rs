@@ -25,7 +25,7 @@ fn withheld(edit: &Edit<'_>, project: Project, ip: FixedIp) -> Option<Withheld> 
     edit.claims.withheld(what, project.guest().unwrap_or(edit.id()))
 }
 
-/// Whether a route, a pair, a claim, a subnet or a DHCP option names it for another project.
+/// Whether a route, a pair, a claim, a subnet or the owner's DHCP option names it for another project.
 fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
     if project == Project::Owner && edit.guests.is_empty() {
         return false;
@@ -35,18 +35,12 @@ fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
         edit.find::<Port>(Key::InterfaceOn(ip.subnet))
             .any(|(_, it)| it.object.router == Some(router))
     };
-    let is_owners = || edit.ids(Key::NextHop(ip.address)).any(is_on_subnet);
-    // A guest has no say on the owner's other networks.
-    let is_anothers = |id| match edit.get::<Port>(id).map(|it| &it.object) {
-        Some(port) if port.project() != Project::Owner => {
-            port.project() != project && port.network == subnet.network
-        }
-        _ => project != Project::Owner,
+    let is_owners = || {
+        edit.ids(Key::Server(ip.address)).next().is_some()
+            || edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
     };
     let mut paired = edit.find::<Port>(Key::Paired(subnet.network, ip.address));
-    project != Project::Owner && is_owners()
-        || edit.ids(Key::Server(ip.address)).any(is_anothers)
-        || paired.any(|(_, it)| it.object.project() != project)
+    project != Project::Owner && is_owners() || paired.any(|(_, it)| it.object.project() != project)
 }
 
 /// Whether a port may be given a free address that nobody has asked for. Only an admin or the network's owner
