@@ -5,9 +5,13 @@ use std::{sync::Arc, time::Duration};
 use meshgate_neutron::Error;
 use meshgate_writer::View;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
 use super::{Server, operator::MAX_LAG_MS};
 use crate::engine::Event;
+
+/// By then an outage that has just begun has made every copy stale. A read may fail sooner.
+const OUTAGE_SHOWS_IN: Duration = Duration::from_millis(MAX_LAG_MS + 500);
 
 pub(super) enum Basis {
     /// It has every write that was acknowledged.
@@ -29,10 +33,13 @@ impl Server {
         if let Some(last) = self.last_in_outage().await {
             return Ok(last);
         }
+        let shown_at = Instant::now() + OUTAGE_SHOWS_IN;
         match self.engine.current().await {
             Ok(view) => Ok(Basis::Current(view)),
-            // An outage that has just begun shows by now.
-            Err(error) => self.last_in_outage().await.ok_or(error),
+            Err(error) => {
+                sleep_until(shown_at).await;
+                self.last_in_outage().await.ok_or(error)
+            }
         }
     }
 
