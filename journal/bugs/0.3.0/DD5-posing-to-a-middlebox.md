@@ -9,4 +9,4 @@
   The wrong guess was that only a refusal of every such source at every middlebox would do. But a port with rules gets a packet only if it has a pair for the destination.
   So the first host asks the rules of all such ports, and refuses if one admits the source but not anybody.
   `the_outside_does_not_pose_as_the_tenant_to_a_second_middlebox` and the case DD5b show it.
-- **Cost** of that: an outside that uses a range of the tenant's passes no middlebox while any port with such a pair trusts that range, even one that is not on its way, or while over 64 kinds of port have one.
+- **Cost** of that: an outside that uses a range of the tenant's passes no middlebox while any port with such a pair trusts that range, even one that is not on its way, or while over 64 kinds of port have one. The case DD5e shows that, and is expected to fail.

@@ -221,13 +221,21 @@ impl Tenant {
         self.find_path(RouteLookup { start, destination, ttl: u8::MAX }, leads_there).is_ok()
     }
 
-    /// Whether any of the first router's routes leads to a router that looks for `destination` itself on `network`.
-    pub fn has_route_onto(&self, start: Start, destination: IpAddr, network: Id) -> bool {
+    /// Whether any of the first router's routes ends on `network`, at a next hop that `is_wanted`.
+    pub fn has_route_onto(
+        &self,
+        start: Start,
+        destination: IpAddr,
+        network: Id,
+        is_wanted: impl Fn(IpAddr) -> bool,
+    ) -> bool {
         let is_on_it = |Hop { router, route }| {
-            route.is_some_and(|it| it.1 == destination)
-                && self
-                    .interface_towards(router, destination)
-                    .is_some_and(|it| it.network == network)
+            route.is_some_and(|(_, next_hop)| {
+                is_wanted(next_hop)
+                    && self
+                        .interface_towards(router, next_hop)
+                        .is_some_and(|it| it.network == network)
+            })
         };
         let lookup = RouteLookup { start, destination, ttl: u8::MAX };
         self.find_path(lookup, |_, last| last.is_some_and(is_on_it)).is_ok()

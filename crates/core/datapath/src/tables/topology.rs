@@ -6,6 +6,7 @@ use std::{
     net::IpAddr,
 };
 
+use ipnet::IpNet;
 use meshgate_model::{Balancer, Id, Object, Port, Project, Router};
 use meshgate_wire::tunnel::End;
 
@@ -66,32 +67,36 @@ impl Topology {
         }
     }
 
-    /// The VMs to which a router has an IPv4 route that it lacks as `new`.
-    pub fn losing_routes(&self, id: Id, new: &Router) -> BTreeSet<Id> {
+    /// The IPv4 routes that a router lacks as `new`: each with the VM that it has led to.
+    pub fn lost_routes(&self, id: Id, new: &Router) -> Vec<(Id, IpNet)> {
         let kept = new
             .routes
             .iter()
             .map(|it| (it.destination.network(), it.destination.prefix_len(), it.nexthop));
         let kept = BTreeSet::from_iter(kept);
         let old = self.tables.routers.get(&id).into_iter().flat_map(|it| it.routes());
-        old.filter(|it| !kept.contains(it)).filter_map(|it| self.vm_at(id, it.2)).collect()
+        let lost = old.filter(|it| !kept.contains(it));
+        lost.filter_map(|it| self.vm_at(id, it.2).zip(IpNet::new(it.0, it.1).ok())).collect()
     }
 
-    /// The VMs from whose IPv4 routes a new interface takes the addresses of its subnet.
-    pub fn displaced_by(&self, interface: &Port) -> BTreeSet<Id> {
+    /// The VMs from whose IPv4 routes a new interface takes addresses: each with its subnet.
+    pub fn displaced_by(&self, interface: &Port) -> Vec<(Id, IpNet)> {
         let Some((id, router)) =
             interface.router.and_then(|id| Some((id, self.tables.routers.get(&id)?)))
         else {
-            return BTreeSet::new();
+            return Vec::new();
         };
-        let addresses = interface.fixed_ips.iter().map(|it| it.address);
-        let new = addresses
-            .filter(|&it| self.tables.interfaces.with_address(interface.network, it).is_none());
-        let next_hops = new.flat_map(|address| {
-            let lengths = router.lengths.longest_first(any_length(address));
-            lengths.flat_map(move |length| router.next_hops(address, length))
+        let new = interface.fixed_ips.iter().filter(|it| {
+            self.tables.interfaces.with_address(interface.network, it.address).is_none()
         });
-        next_hops.filter_map(|it| self.vm_at(id, it)).collect()
+        let displaced = new.flat_map(|ip| {
+            let lengths = router.lengths.longest_first(any_length(ip.address));
+            let next_hops = lengths.flat_map(|length| router.next_hops(ip.address, length));
+            // The subnet may come later in the update.
+            let subnet = self.tables.cidr(ip.subnet).unwrap_or_default();
+            next_hops.filter_map(move |it| Some((self.vm_at(id, it)?, subnet)))
+        });
+        displaced.collect()
     }
 
     fn vm_at(&self, router: Id, next_hop: IpAddr) -> Option<Id> {
@@ -174,10 +179,16 @@ impl Topology {
         }
     }
 
-    /// The same for an address of a port on `network`.
-    pub fn way_to(&self, router: Id, (port, network): (Id, Id), address: IpAddr) -> WayIn {
+    /// The same for an address of a port on `network`. These tables may lack that port, so `is_own` knows its addresses.
+    pub fn way_to(
+        &self,
+        router: Id,
+        (port, network): (Id, Id),
+        address: IpAddr,
+        is_own: impl Fn(IpAddr) -> bool,
+    ) -> WayIn {
         // The last question may have to index every subnet.
-        let is_lost = !self.tables.has_route_onto(Start::Outside(router), address, network)
+        let is_lost = !self.tables.has_route_onto(Start::Outside(router), address, network, is_own)
             && !self.tables.has_route_to(Start::Outside(router), address, port)
             && self.tables.subnet_holding(network, address).is_some();
         self.way_in(router, address).max(if is_lost { WayIn::Lost } else { WayIn::Plain })

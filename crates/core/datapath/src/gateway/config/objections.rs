@@ -85,12 +85,18 @@ impl Config {
             if claim.kind == ClaimKind::Range {
                 // Such rules see the VM's own port, which only its host knows.
                 can_judge = !port.is_stateless;
+                let is_own = |address| owner.addresses().any(|it| address == it);
                 let addresses = owner.addresses().take(MAX_ROUTED_ADDRESSES + 1).enumerate();
                 let ways: SmallVec<[_; MAX_ROUTED_ADDRESSES + 1]> = addresses
                     .map(|(number, it)| match number {
                         ..MAX_ROUTED_ADDRESSES => (
                             it,
-                            topology.way_to(claim.router, (owner_id, owner.network), it.into()),
+                            topology.way_to(
+                                claim.router,
+                                (owner_id, owner.network),
+                                it.into(),
+                                is_own,
+                            ),
                         ),
                         _ => (it, WayIn::Diverted),
                     })
