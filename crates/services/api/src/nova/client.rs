@@ -70,8 +70,12 @@ impl Nova {
         if status != StatusCode::MULTI_STATUS {
             if status.is_success() {
                 let body = response.bytes().await?;
-                let is_page = !body.is_empty() && serde_json::from_slice::<Value>(&body).is_err();
-                ensure!(!is_page, "the request got {status} with a page that is not Nova's");
+                let is_novas =
+                    serde_json::from_slice(&body).is_ok_and(|it: Value| it["events"].is_array());
+                ensure!(
+                    is_novas || body.is_empty(),
+                    "the request got {status} with a page that is not Nova's"
+                );
             }
             return Ok(vec![status.as_u16(); events.len()]);
         }

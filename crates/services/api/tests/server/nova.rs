@@ -104,16 +104,16 @@ async fn a_404_makes_no_deletion_obsolete_while_nova_hides_servers_from_the_acco
     until(async || tries.lock().values().filter(|&&it| it >= 3).count() == 6).await;
 }
 
-/// A proxy has a page for the time that Nova is away. It `is_elsewhere`, or served in Nova's place.
-async fn a_status_page_takes_no_event(is_elsewhere: bool) {
+/// A proxy has a page for the time that Nova is away. It serves that `text` in Nova's place, or else redirects.
+async fn a_status_page_takes_no_event(text: Option<&'static str>) {
     let seen = Arc::new(Mutex::new((0, BTreeSet::new(), 0)));
     let (nova, page) = (seen.clone(), seen.clone());
     let events = post(async move |Json(body): Json<Value>| {
         let (requests, taken, _) = &mut *nova.lock();
         *requests += 1;
-        match (*requests, is_elsewhere) {
-            (1, true) => Redirect::to("/page").into_response(),
-            (1, false) => Html("Back soon").into_response(),
+        match (*requests, text) {
+            (1, None) => Redirect::to("/page").into_response(),
+            (1, Some(text)) => Html(text).into_response(),
             _ => {
                 let events = body["events"].as_array().unwrap().iter();
                 taken.extend(events.map(|it| it["server_uuid"].to_string()));
@@ -131,10 +131,11 @@ async fn a_status_page_takes_no_event(is_elsewhere: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_redirect_to_a_status_page_gets_neither_an_event_nor_the_token() {
-    a_status_page_takes_no_event(true).await;
+    a_status_page_takes_no_event(None).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_status_page_in_novas_place_takes_no_event() {
-    a_status_page_takes_no_event(false).await;
+    a_status_page_takes_no_event(Some("Back soon")).await;
+    a_status_page_takes_no_event(Some(r#"{"status": "maintenance"}"#)).await;
 }
