@@ -6,3 +6,4 @@
 - **Fix:** it does so only if the port may have an address in that prefix.
 - **Test:** the case FA1a.
 - **Open,** and not attempted, where it may: its second fixed IP then stalls too, which is the case FA1b. A gateway does not know a flow's address, and its header has room to vouch for one. The fix stays, since a leak is worse.
+  A route that is widened counts as deleted too, which is the case FA1c.

@@ -4,6 +4,7 @@
 These changes leave that address's way alone, so its answers must go on:
 sibling:  a route leads the address to the VM. Another route to that VM, for another prefix, is deleted. TCP.
 second:   the address is a second fixed IP on the router's subnet. A route to that VM is deleted. TCP.
+widened:  its route is replaced by a wider one to the same VM. TCP.
 offside:  it is a second fixed IP, on a subnet that a route leads to the VM. The router gets a route to another VM. TCP.
 within:   a route for 10.0.0.0/8 leads it to the VM. The router gets the subnet 10.5.0.0/24, which lacks it. UDP.
 
@@ -70,11 +71,12 @@ def with_route(lab):
     own = ("10.0.0.0/8" if HOW == "within" else PREFIX, guest.ip)
     lab.routes(own, *[("10.97.0.0/16", guest.ip)] * (HOW == "sibling"))
     changes = {"sibling": lambda: lab.routes(own), "within": lambda: subnet(lab, "10.5.0.0/24"), "direct": lab.routes}
+    changes["widened"] = lambda: lab.routes(("10.96.0.0/15", guest.ip))
     return guest, BEHIND, changes[HOW]
 
 
 LAYOUTS = {
-    **dict.fromkeys(("sibling", "within", "direct"), with_route),
+    **dict.fromkeys(("sibling", "widened", "within", "direct"), with_route),
     **dict.fromkeys(("second", "offside"), with_second_fixed_ip),
     **dict.fromkeys(("virtual", "announced"), with_virtual_next_hop),
     **dict.fromkeys(("outer", "taken"), behind_second_router),
@@ -108,7 +110,7 @@ def case():
     except OSError:
         data = 0
     got = datagrams if HOW in ("within", "taken") else data
-    must_go_on = HOW in ("sibling", "second", "offside", "within")
+    must_go_on = HOW in ("sibling", "widened", "second", "offside", "within")
     evidence = f"4 s later, {datagrams} of 20 datagrams came, and {data} of 1000 bytes by TCP; {lab.drops('h1')}"
     return bool(got) != must_go_on, evidence
 
