@@ -8,7 +8,7 @@ use meshgate_model::{Epoch, Revision};
 use meshgate_wire::operator::{Status, Wait};
 
 use super::output::{Output, count};
-use super::servers::statuses;
+use super::servers::{StoreCopy, statuses, unheard};
 use super::{Connection, parse_seconds, status};
 
 const EXAMPLES: &str = "\
@@ -20,6 +20,7 @@ Examples:
   meshgate wait --revision 0.1234 --timeout 3";
 
 const ABSENT_SHOWN: usize = 12;
+const RECHECK_TIME: Duration = Duration::from_millis(250);
 
 /// The other servers have this long to answer, however short the timeout.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
@@ -44,13 +45,17 @@ pub async fn run(args: Args) -> Result<bool> {
     let mut wait = client.wait(args.revision, args.timeout).await?;
     // An agent also looks absent to a server that does not reach its relay.
     let patience = args.timeout.max(LEAST_PATIENCE);
-    for server in servers_that_hear(&client, &wait.absent, patience).await {
-        if wait.stragglers.is_empty() && wait.closed.is_none() {
+    for (server, copy) in servers_that_hear(&client, &wait.absent, patience).await {
+        if !wait.stragglers.is_empty() || wait.closed.is_some() {
+            break;
+        }
+        let left = args.timeout.saturating_sub(began.elapsed());
+        if copy == StoreCopy::Fresh {
             let absent = wait.absent;
-            wait = server
-                .wait(Some(wait.revision), args.timeout.saturating_sub(began.elapsed()))
-                .await?;
+            wait = server.wait(Some(wait.revision), left).await?;
             wait.absent.retain(|it| absent.contains(it));
+        } else {
+            wait_by_status(&server, &mut wait, left).await?;
         }
     }
     if !wait.stragglers.is_empty() && is_unsaved(&client, wait.revision, patience).await {
@@ -61,7 +66,28 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(wait.done)
 }
 
-async fn servers_that_hear(client: &Client, names: &[String], patience: Duration) -> Vec<Client> {
+/// A server that lacks the store refuses a wait, but knows how far the absent agents that it hears have got.
+async fn wait_by_status(server: &Client, wait: &mut Wait, patience: Duration) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let Status { hosts, gateways, .. } = server.status().await?;
+        let mut heard = [hosts, gateways].concat();
+        heard.retain(|it| it.connected && wait.absent.contains(&it.name));
+        if heard.iter().all(|it| it.applied >= wait.revision) || began.elapsed() >= patience {
+            wait.absent.retain(|name| heard.iter().all(|it| it.name != *name));
+            wait.stragglers.extend(heard.into_iter().filter(|it| it.applied < wait.revision));
+            wait.done &= wait.stragglers.is_empty();
+            return Ok(());
+        }
+        tokio::time::sleep(RECHECK_TIME).await;
+    }
+}
+
+async fn servers_that_hear(
+    client: &Client,
+    names: &[String],
+    patience: Duration,
+) -> Vec<(Client, StoreCopy)> {
     if names.is_empty() {
         return Vec::new();
     }
@@ -69,7 +95,12 @@ async fn servers_that_hear(client: &Client, names: &[String], patience: Duration
         let mut agents = status.hosts.iter().chain(&status.gateways);
         agents.any(|it| it.connected && names.contains(&it.name))
     };
-    statuses(client, patience).await.into_iter().filter(hears).map(|it| client.only(it.0)).collect()
+    statuses(client, patience)
+        .await
+        .into_iter()
+        .filter(hears)
+        .map(|it| (client.only(it.0), unheard(&it.1).0))
+        .collect()
 }
 
 async fn is_unsaved(client: &Client, revision: Revision, patience: Duration) -> bool {
