@@ -7,7 +7,10 @@ use meshgate_model::{
     Change, Epoch, Head, Host, HostRole, Id, Object, Outcome, Record, Snapshot, TenantId,
     Transaction, Version,
 };
-use meshgate_store::{Feed, NewEpochArgs, Store, StoreArgs, new_epoch, testing::stored_epochs};
+use meshgate_store::{
+    Feed, NewEpochArgs, Store, StoreArgs, new_epoch,
+    testing::{drop_history, stored_epochs},
+};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::Receiver;
@@ -242,6 +245,15 @@ async fn a_restore_waits_for_room_at_a_follower_too() {
     members.start_all().await;
     let mut writer = Writer { record_bytes: 100_000, ..Writer::new(&members).await };
     writer.save(190).await;
+    // A compaction copies most pages, and can take a file over its quota. Only its own supervisor mends that.
+    eventually("the history is gone", async || drop_history(&writer.store).await.is_ok()).await;
+    writer.record_bytes = 100;
+    eventually("no member is full", async || {
+        writer.save(3).await;
+        let all = writer.store.members().await;
+        all.iter().all(|it| it.problem.is_none() && it.size_bytes < 32 << 20)
+    })
+    .await;
     assert!(members.tool(&["backup"]).await.status.success());
     let late = (members.leader().await + 1) % 3;
     members.says(late, "serving").await;

@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use crate::client::checksum::{read_both, unsealed};
 use crate::client::keys::{Key, decode_record};
-use crate::etcd::Connection;
 use crate::etcd::kv::{Compact, Compare, Op, Range, Txn};
 use crate::etcd::membership::GetStatus;
+use crate::etcd::{CallError, Connection};
 use crate::{Store, StoreArgs};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -74,6 +74,16 @@ pub async fn read_unchecked(store: &Store, name: &str) -> anyhow::Result<Vec<u8>
     let read = Range::key(store.client.keys.epoch(Epoch(0)).global(name));
     let found = store.client.router.retry(read, Instant::now() + START_TIMEOUT).await?.found;
     Ok(found.first().context("there is no such key")?.value.to_vec())
+}
+
+/// Drops all history, unless a supervisor has just done so. One member has finished by then, and the others soon.
+pub async fn drop_history(store: &Store) -> anyhow::Result<()> {
+    let (client, route) = (&store.client, store.client.router.route().await);
+    let compact = Compact { revision: client.tip().await?.etcd_revision, physical: true };
+    match client.router.attempt(&route, compact).await {
+        Ok(_) | Err(CallError::Compacted) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// How many members the client would read from just now.
