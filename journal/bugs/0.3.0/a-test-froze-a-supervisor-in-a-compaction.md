@@ -9,7 +9,7 @@ so the store stayed full and the restore could not begin. The test lets that sup
 
 | with 227 records, which make it likely | stuck |
 |---|---|
-| as it was | 8 of 14 runs |
+| as it was | 7 of 14 runs |
 | waiting only until no member is full, which was the first guess | 7 of 14 |
 | dropping the history first | 0 of 16 |
 
