@@ -21,6 +21,8 @@ impl Format {
     pub const THIRD: Self = Self(3);
     /// That of release 0.4.0.
     pub const FOURTH: Self = Self(4);
+    /// That of release 0.5.0.
+    pub const FIFTH: Self = Self(5);
 }
 
 impl fmt::Display for Format {
@@ -43,7 +45,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::FOURTH };
+    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::FIFTH };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {
