@@ -1,6 +1,7 @@
 //! A host that is behind delivers nothing that its sender's newer config refuses, and all else.
 
 use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::world::*;
 
@@ -145,4 +146,71 @@ fn a_deleted_rule_admits_no_call_between_two_hosts_that_have_both_missed_that() 
     assert!(world.connect(Party::Outside, "198.19.0.1:7", TCP).is_none());
     let call = world.connect(client, "10.0.0.6:7", TCP);
     meshgate_testkit::expect_failure("two-hosts-without-relays", || assert!(call.is_none()));
+}
+
+/// The link holds each datagram for any time, as that of a stalling machine does.
+#[test]
+fn no_order_of_late_packets_gets_a_call_past_a_deleted_rule_at_a_stale_host() {
+    const TTL_SINCE_DELETION: u8 = 33;
+    let mut delivered_before = 0;
+    for seed in 0..400 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut world = World::new();
+        let client = world.vm(1, "10.0.0.5");
+        let server = world.vm(0, ["10.0.0.6", "10.0.1.6"][random.random_range(0..2)]);
+        let to = format!("{}:7", world.cloud.address(server));
+        world.connect(client, &to, TCP).unwrap();
+        world.cut(0, true);
+        world.network = Box::new(|datagram| (usize::from(!datagram.is_data()), false));
+        world.capture.clear();
+        let (first, is_tcp) = (world.packet(client, &to, Kind::Udp), random.random_bool(0.8));
+        let kind = |flags, sequence, acknowledged| match is_tcp {
+            true => Kind::tcp(flags, sequence, acknowledged),
+            false => Kind::Udp,
+        };
+        let (deleted_at, mut ttl) = (random.random_range(0..40), first.ttl);
+        let mut is_called = false;
+        for step in 0..80 {
+            if step == deleted_at {
+                world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+                ttl = TTL_SINCE_DELETION;
+            }
+            match random.random_range(0..16) {
+                0..4 => {
+                    let calls = [("S", 99, 0), ("A", 100, 500), ("A", 100, 500), ("FA", 100, 500)];
+                    let (flags, sequence, acknowledged) = calls[random.random_range(0..4)];
+                    let kind = kind(flags, sequence, acknowledged);
+                    world.inject(client, &Packet { kind, ttl, ..first.clone() }.bytes());
+                }
+                // A datagram before that would be the server's own call, which may be answered.
+                4..7 if is_tcp || is_called => {
+                    let answers = [("SA", 499, 100), ("A", 500, 100), ("FA", 500, 101)];
+                    let (flags, sequence, acknowledged) = answers[random.random_range(0..3)];
+                    world.inject(server, &first.reply(kind(flags, sequence, acknowledged)).bytes());
+                }
+                7 => {
+                    let rule = Rule { group: Id(9), ..Rule::default() };
+                    let other = world.edit(|cloud| cloud.add(0, Object::Rule(rule)));
+                    world.edit(|cloud| cloud.delete(other));
+                }
+                8 => world.wait(random.random_range(1..2_000)),
+                _ => {
+                    world.capture.retain(Datagram::is_data);
+                    if !world.capture.is_empty() {
+                        let nth = random.random_range(0..world.capture.len());
+                        let late = world.capture.remove(nth);
+                        world.receive(late);
+                    }
+                }
+            }
+            world.settle();
+            for (_, _, frame) in world.arrived.drain(..).filter(|it| it.0 == server.into()) {
+                // The router takes one off.
+                let ttl = Packet::parse([&frame[14..]]).ttl;
+                assert!(ttl > TTL_SINCE_DELETION, "seed {seed}, step {step}");
+                (is_called, delivered_before) = (true, delivered_before + 1);
+            }
+        }
+    }
+    assert!(delivered_before > 400, "only {delivered_before} packets arrived at all");
 }

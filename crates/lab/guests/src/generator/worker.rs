@@ -123,7 +123,7 @@ impl ShardThread {
         let (mut published, mut cpu) = (Time::MIN, [None; 2]);
         loop {
             let batches = if mail.is_empty() { 4 } else { BATCHES_BEFORE_MAIL };
-            let is_drained = (0..batches).any(|_| !self.receive(since(origin)));
+            let is_drained = (0..batches).any(|_| !self.receive(origin));
             let now = since(origin);
             for command in mail {
                 match command {
@@ -160,8 +160,10 @@ impl ShardThread {
         }
     }
 
-    fn receive(&mut self, now: Time) -> bool {
+    fn receive(&mut self, origin: Instant) -> bool {
         self.transport.receive(|agent, bytes| {
+            // The thread may stall at any point, so only a time that is read now is not too early.
+            let now = since(origin);
             self.busyness.count_frame(now);
             self.shard.receive(agent, bytes, now);
         })
