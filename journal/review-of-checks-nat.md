@@ -16,7 +16,7 @@ No check of a second translation, a misdelivery or a duplicate is looser, and no
 | No NAT is owed to a run without a name, or to a lost table that can get no term. | Yes: rules 1 and 5. |
 | Recovery may take 193 s, not 191 s. | Yes: rule 6. The simulator now checks that bound. |
 | A guest that falls back forgets the TCP connections that it opened on the other host. | Yes: QEMU's guest does. |
-| A host's rollback to 0.2.0 may end its guests' TCP connections. | No. It is a loss, which [the upgrade guide](../docs/operating/upgrade.md#rolling-back-to-020) states. |
+| A host's rollback to 0.2.0 may end its guests' TCP connections. | No. It is a loss, which the upgrade guide of 0.3.0 states. |
 | The audit excused calls from the outside to a floating IP whenever it excused the VM's own. | No. With them demanded again, 2 of 600 focused seeds failed, both with UDP to a run without a name, which is documented. |
 | A reboot beside a dead relay skips the whole audit of the outage, also for hosts that never rebooted. | Only in part. It skipped 47 of 600 focused seeds, and only 4 had a reboot while every relay ran. |
 | Datagrams are excused after a second term beside a gateway with a gap. | Yes: rule 5. But the audit counts the terms that the hosts drew, so a needless term excuses itself. |

@@ -37,6 +37,7 @@ END
       chown -R meshgate . && chown -R meshgate-relay relay
       systemctl -q enable --now meshgate-{store,relay,api}"
   done
+  eventually operator meshgate init
   for machine in host-{0,1} gateway-{0,1}; do
     role=${machine%-*}
     eventually operator meshgate enrol $machine --role "$role" --tunnel "${addresses[$machine]}:6081" --out "$machine/$role"

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays every episode of this folder, two at a time, and prints a verdict for each row of the promises that they judge.
 
-Run it as root from the project's root, with MG_PREVIOUS and MG_LAST set. A folder as its argument gets each episode's record.
+Run it as root from the project's root, with MG_LAST set. A folder as its argument gets each episode's record.
 It exits with 1 if a row is broken, and otherwise with 2 if a part could not be played.
 """
 
@@ -22,7 +22,6 @@ EPISODES = [
     "leases_and_names.py",
     "tutorial.py",
     "upgrade.py",
-    "upgrade.py last",
     "machines.py",
 ]
 CASES = {

@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
-"""An upgrade from 0.2.0, or with the argument `last` from 0.3.0, and its rollback."""
+"""An upgrade from the release in MG_LAST, and its rollback."""
 
 import os
 import socket
-import sys
 import time
 
 from common import OUTSIDE, Lab, judge, part, passes, play
 from lab import SWITCH, WORK, curl, drain, open_socket, play_nova, rig, sh, udp, wait_for
 
-IS_LAST = "last" in sys.argv
-OLD, NEW = os.environ["MG_LAST" if IS_LAST else "MG_PREVIOUS"], f"{rig.PROJECT}/bin"
+OLD, NEW = os.environ["MG_LAST"], f"{rig.PROJECT}/bin"
 KINDS = "networks subnets ports routers floatingips security-groups security-group-rules".split()
 CHANGED = {"status", "revision_number", "updated_at", "port_forwardings", "security_group_rules", "port_details"}
 
@@ -79,21 +77,6 @@ def metadata(lab, guest):
     lab.proxies[guest.host].kill()
 
 
-def too_old(lab):
-    """A host goes back although one of its tenants uses what that release lacks."""
-    time.sleep(lab.cloud.hold_down + 2)
-    plain, newer = lab.network("blue", "172.20.2.0/24"), lab.network("green", "172.20.2.0/24")
-    lab.edit("network", newer.id, "green", pvlan=True)
-    others = [lab.vm("blue", plain, "h0") for _ in range(2)]
-    apart = [lab.vm("green", newer, "h0", pvlan_type="isolated") for _ in range(2)]
-    lab.applied()
-    fault = lab.cloud.kill("h0")
-    lab.cloud.nodes["h0"].bin = OLD
-    fault.end()
-    saw = [wait_for(lambda: passes(*others), 10), passes(*apart), lab.run("status").returncode]
-    judge(323, "another tenant, isolated ports, and `status` under too old an agent", saw, [True, [], 1])
-
-
 @part(159, 320, 321, 322, 323, 324)
 def there_and_back(lab):
     cloud = lab.cloud
@@ -112,9 +95,6 @@ def there_and_back(lab):
     talks, before = [Talk(stayer), Talk(mover)], everything(lab)
     cloud.backup()
     for name in ["h2", *cloud.control, *cloud.gateways, "h0", "h1"]:
-        if name == "h1" and not IS_LAST:
-            statuses = {lab.status_of("POST", "/address-groups", {"address_group": {}}, server=it) for it in cloud.apis}
-            judge(159, "a new feature beside an old host", statuses, {409})
         replace(name, NEW)
         if name == "a1":
             cloud.bin = NEW
@@ -145,8 +125,7 @@ def there_and_back(lab):
     group = lab.api.create("red", "security_group", name="six")["id"]
     lab.api.create("red", "security_group_rule", security_group_id=group, direction="ingress", ethertype="IPv6")
     closed = lab.vm("red", net, "h0", security_groups=[group], dns_name="kept")
-    version = "0.3.0" if IS_LAST else "0.2.0"
-    judge(322, "check-rollback", lab.run(f"check-rollback {version} {cloud.store_flags()}").returncode, 0)
+    judge(322, "check-rollback", lab.run(f"check-rollback 0.4.0 {cloud.store_flags()}").returncode, 0)
     for name in ["h2", "h1", "h0", *cloud.gateways, *reversed(cloud.control)]:
         replace(name, OLD)
         if name == "h2":
@@ -167,8 +146,6 @@ def there_and_back(lab):
             break
         time.sleep(0.2)
     judge(320, "the old release's backup", [done.returncode, differences(before, everything(lab))], [0, []])
-    if not IS_LAST:
-        too_old(lab)
 
 
 def make():

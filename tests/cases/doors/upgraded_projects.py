@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest project has a virtual IP on a shared network, and the cloud is upgraded in the guide's order. MG_LAST has 0.3.0.
+"""A guest project has a virtual IP on a shared network, and the cloud is upgraded in the guide's order. MG_LAST has the last release.
 
 own:   the project's two VMs hand the address back and forth.
 taken: a VM of the network's owner, with a wide pair, announces an address that the guest project's port reserves.

@@ -1,10 +1,8 @@
 """What the operator's cases share."""
 
-import os
 import pathlib
 import subprocess
 import sys
-import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "rig"))
@@ -54,29 +52,3 @@ def wait_until_open(world, limit=30):
 def answered(series, within):
     since = now()
     return bool(wait_for(lambda: series.answered > since, within))
-
-
-def previous_release():
-    """The programs of 0.2.0, as for `make upgrade`."""
-    if not (folder := os.environ.get("MG_PREVIOUS")):
-        raise Incomplete("set MG_PREVIOUS to the folder with the programs of 0.2.0")
-    return os.path.abspath(folder)
-
-
-def replace(cloud, name, programs):
-    cloud.stop(name)
-    cloud.nodes[name].bin = programs
-    cloud.start(name)
-    return wait_for(lambda: cloud.healthy(name), 12, 0.2)
-
-
-def roll_back(world):
-    """Steps 3 to 5 of the rollback, as far as the relays. Returns a case's verdict."""
-    cloud, programs = world.cloud, previous_release()
-    time.sleep(3 * cloud.hold_down)
-    if run(cloud, "status").returncode:
-        raise Incomplete("the cloud is not well before the rollback")
-    failed = [name for name in cloud.hosts + cloud.gateways + cloud.apis + cloud.relays if not replace(cloud, name, programs)]
-    answers = [world.api.call("GET", "/networks", server=it).status for it in cloud.apis]
-    errors = [line.strip() for line in open(f"{cloud.logs}/a0.log") if line.startswith("error:")]
-    return failed or answers != [200, 200], f"processes that did not come up: {failed}; the API answers {answers}; a0 exited {len(errors)} times: {errors[-1:]}"

@@ -57,9 +57,9 @@ def answered(series, within):
 
 
 def previous_release():
-    """The programs of 0.3.0, as for `make upgrade`."""
+    """The programs of the last release, as for `make upgrade`."""
     if not (folder := os.environ.get("MG_LAST")):
-        raise Incomplete("set MG_LAST to the folder with the programs of 0.3.0")
+        raise Incomplete("set MG_LAST to the folder with the programs of the last release")
     return os.path.abspath(folder)
 
 

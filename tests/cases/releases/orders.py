@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A forced start during an upgrade. MG_LAST names the programs of 0.3.0."""
+"""A forced start during an upgrade. MG_LAST names the programs of the last release."""
 import os
 import signal
 import sys

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""An operator's slips that a program can see. Cases: retire, init, restore."""
+"""An operator's slips that a program can see. Cases: retire, init."""
 
-import os
 import sys
 import time
 
 import tools
-from tools import CONTROL, WORK, Lab
+from tools import CONTROL, Lab
 
 
 def retire():
@@ -32,18 +31,6 @@ def init():
     time.sleep(7)
     done = lab.run("init")
     return not done.returncode, done.said
-
-
-def restore():
-    """A gateway still runs 0.2.0. In the control it does not."""
-    lab = Lab(gateways=2, later=("g1",))
-    if not CONTROL:
-        lab.cloud.nodes["g1"].bin = os.environ["MG_PREVIOUS"]
-    lab.cloud.join("g1")
-    time.sleep(3)
-    lab.cloud.backup()
-    done = lab.run(f"restore {WORK}/backup --replace --epoch 9 {lab.cloud.store_flags()}")
-    return bool(done.returncode) == CONTROL, done.said
 
 
 tools.main(globals()[sys.argv[1]])

@@ -43,7 +43,7 @@ class Served:
 
 
 def rolled_back():
-    """The members' hosts are rolled back to 0.3.0, and upgraded again. In the control they only restart as often."""
+    """The members' hosts are rolled back to the last release, and upgraded again. In the control they only restart as often."""
     it = Served()
     shown = [it.read()]
     it.replace(["h1", "h2"], it.cloud.bin if rig.CONTROL else os.environ["MG_LAST"])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An API server's clock was once set back by 3 s. It later runs 0.3.0 for a while, during which an address changes projects.
+"""An API server's clock was once set back by 3 s. It later runs the last release for a while, during which an address changes projects.
 
 In the control its clock is never set back.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The new programs are installed, and one host's agent restarts before the relays' turn. MG_LAST has 0.3.0.
+"""The new programs are installed, and one host's agent restarts before the relays' turn. MG_LAST has the last release.
 
 virtual:  a guest project's VM on that host holds a virtual IP on a shared network.
 public:   the same on the external network.

@@ -3,7 +3,6 @@
 
 replay: a0 is upgraded. It answers add_subports, and the client's retry under the same Idempotency-Key reaches a1.
 bill:   all but the agents are upgraded. A guest project's port on a shared network is deleted while a0 restarts.
-reuse:  all but a1 are upgraded. It deletes the port of a VM whose host hears no relay, and is asked for that address by another project.
 """
 
 import os
@@ -57,21 +56,6 @@ def bill():
     rows = [api.judged("GET", "/meshgate/v1/usage", server=it).body["rows"] for it in cloud.apis]
     bills = [{row["project"]: row["outside"]["sent_bytes"] for row in it} for it in rows]
     return bills != [{"green": 1000}] * 2, f"the two ledgers have {bills}"
-
-
-def reuse():
-    lab = Lab(hosts=1, stores=1, programs=os.environ["MG_LAST"])
-    api, cloud, network = lab.api, lab.cloud, lab.red.networks[0]
-    upgrade(cloud, cloud.control[: None if rig.CONTROL else -1] + cloud.agents)
-    api.must("PUT", f"/networks/{network}", {"network": {"shared": True}})
-    former = lab.vm("red", network, "h0")
-    cloud.cut("h0", cloud.relays)
-    port = {"network_id": network, "project_id": "green", "fixed_ips": [{"ip_address": former.ip}]}
-    deleted = api.call("DELETE", f"/ports/{former.port}", None, "admin", cloud.apis[-1])
-    if deleted.status != 204:
-        raise Incomplete(f"the deletion got {deleted.status}")
-    status = api.call("POST", "/ports", {"port": port}, "admin", cloud.apis[-1]).status
-    return status == 201, f"green's request for the address of red's running VM got {status}"
 
 
 rig.main(globals()[ARGUMENTS[0]])

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""SCTP beside release 0.3.0, whose programs are in MG_LAST. The guests speak it on raw sockets.
+"""SCTP beside release the last release, whose programs are in MG_LAST. The guests speak it on raw sockets.
 
 lost      the gateways are upgraded, the hosts not yet, and the VM's host loses its table. Control: nothing is upgraded.
 early     the same with an upgraded host and old gateways. Control: all are upgraded.
 other     as `early`, but the peer first calls a port that no rule opens.
 later     all is upgraded under an open association, and then the host loses its table. Control: it began upgraded.
-move      the VM migrates to a host of 0.3.0. Control: that host is upgraded.
-rollback  its host goes back to 0.3.0. Control: it only restarts.
+move      the VM migrates to a host of the last release. Control: that host is upgraded.
+rollback  its host goes back to the last release. Control: it only restarts.
 open      after a whole upgrade, the peer calls a port that no rule opens. Control: it began upgraded.
-revoked   a peer's association to the VM, a move to 0.3.0, and the rule's deletion. Control: both hosts run 0.3.0.
+revoked   a peer's association to the VM, a move to the last release, and the rule's deletion. Control: both hosts run the last release.
 """
 
 import contextlib

@@ -226,35 +226,3 @@ def test_a_host_without_the_hook_is_loud_and_its_running_guests_go_on(cloud, gue
     eventually("all is well", lambda: meshgate("status")[0] == 0, 30)
     cloud.admin.network.update_port(port, binding_host_id=host)
     cloud.demo.network.delete_port(port)
-
-
-@pytest.mark.skipif("MESHGATE_EARLIER_BIN" not in os.environ, reason="it needs the last release's programs")
-def test_connections_outlive_the_upgrade_of_hosts_that_had_no_hook(cloud, peer):
-    hosts = os.environ["HYPERVISORS"].split()
-    commands = {host: pathlib.Path(f"/run/lab/{host}.agent.command") for host in hosts}
-    current = {host: path.read_text() for host, path in commands.items()}
-
-    def run_agent(host, command):
-        commands[host].write_text(command)
-        restart(f"{host}.agent")
-        eventually("the agent is connected", lambda: "not connected" not in meshgate("status")[1])
-
-    try:
-        with broken_hook(cloud, hosts[0]), broken_hook(cloud, hosts[1]):
-            for host, command in current.items():
-                earlier = f" {os.environ['MESHGATE_EARLIER_BIN']}/meshgate-agent "
-                run_agent(host, re.sub(r"--(runs|proxy-socket|physical-network) \S+", "", command).replace(" meshgate-agent ", earlier))
-            guests = [Guest(cloud, peer)]
-        guests.append(Guest(cloud, peer))
-        assert guests[0].server.virsh("dumpxml").count("<meshgate:run ") == 1
-        connections = [guest.call_out() for guest in guests]
-        for host in hosts:
-            run_agent(host, current[host])
-            assert_alive(*connections)
-            for guest in guests * 2:
-                guest.migrate()
-                connections.append(guest.call_out())
-                assert_alive(*connections)
-    finally:
-        for host in hosts:
-            run_agent(host, current[host])

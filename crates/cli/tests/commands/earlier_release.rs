@@ -230,19 +230,9 @@ fn the_store_of_every_release_opens_and_takes_writes() {
 #[test]
 fn each_record_that_would_stop_a_rollback_is_named() {
     let cloud = Cloud::up(CLUSTER);
-    crate::tools::build_network(&cloud);
-    on_store(&cloud, "check-rollback 0.2.0");
-    let public = get(&cloud, "networks?router:external=true")["networks"][0]["id"].take();
-    cloud.create("port", json!({"network_id": public}));
-    try_on_store(&cloud, "check-rollback 0.2.0").expect(1, &["HeldByPort"]);
-    fs::copy(Path::new(FIXTURES).join("0.3.0/backup"), cloud.dir().join("backup")).unwrap();
+    fs::copy(Path::new(FIXTURES).join("0.4.0/backup"), cloud.dir().join("backup")).unwrap();
     fs::write(cloud.dir().join("fleet.json"), r#"{"hosts": []}"#).unwrap();
     on_store(&cloud, "restore backup --replace --epoch 1000 --fleet fleet.json --retire");
-    on_store(&cloud, "check-rollback 0.3.0");
-    let words = ["Balancer", "Trunk", "Policy", "is_stateless", "IPv6", "NovaEvent"];
-    let listed = try_on_store(&cloud, "check-rollback 0.2.0").expect(1, &words).out;
-    cloud.run("wait --timeout 60").expect(0, &[]);
-    eventually("the API has the trunk that is named", || {
-        get(&cloud, "trunks")["trunks"][0]["id"].as_str().is_some_and(|id| listed.contains(id))
-    });
+    on_store(&cloud, "check-rollback 0.4.0");
+    try_on_store(&cloud, "check-rollback 0.3.0").expect(2, &["0.4.0"]);
 }

@@ -45,7 +45,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::FIFTH };
+    pub const SUPPORTED: Self = Self { oldest: Format::FOURTH, newest: Format::FIFTH };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {

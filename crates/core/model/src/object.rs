@@ -203,7 +203,7 @@ pub struct Router {
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
     #[schema(4)]
     pub routes: Vec<Route>,
-    /// Its first address on the external network, which answers pings. Release 0.2.0 does not set it.
+    /// Its first address on the external network, which answers pings. A router that release 0.2.0 last wrote lacks it.
     #[schema(6)]
     pub public_address: Option<IpAddr>,
     /// It joins the VMs on an external network to the gateways, without NAT. An address of that network

@@ -210,21 +210,6 @@ impl Edit<'_> {
         Err(Error::new(409, "UpgradeInProgress", message))
     }
 
-    /// The same for a feature that does an older process no lasting harm, and so need not wait
-    /// while no relay reports.
-    pub(crate) fn require_no_upgrade(
-        &self,
-        to: Format,
-        feature: &str,
-        caller: &Caller,
-    ) -> Result<(), Error> {
-        if self.cloud.is_upgrading_to(to) {
-            self.require_format(to, feature, caller)
-        } else {
-            Ok(())
-        }
-    }
-
     /// The ids that this write has touched so far, each with what it held before.
     pub(crate) fn written(&self) -> impl Iterator<Item = (Id, Option<&Resource>)> {
         self.log().map(|(id, entry)| (id, entry.map(Entry::resource)))

@@ -110,7 +110,8 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
 
 /// Marks a tenant of which others hold something already.
 pub fn mark_lender(edit: &mut Edit<'_>) -> Result<()> {
-    sharing::become_lender(edit, &member_of(edit))
+    sharing::become_lender(edit);
+    Ok(())
 }
 
 /// So that the project's quotas hold.

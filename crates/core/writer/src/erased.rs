@@ -4,8 +4,8 @@
 //! If the store cannot say what was erased, every host is [waited for](crate::View::has_forgotten_ports) instead.
 
 use meshgate_model::{
-    Change, DecodeError, Epoch, Format, Head, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Record,
-    Snapshot, TenantId, Transaction, Version, decode_stored,
+    DecodeError, Epoch, HostRef, Id, MAX_PREVIOUS_BINDINGS, Object, Snapshot, TenantId,
+    Transaction, Version,
 };
 use meshgate_neutron::{
     Tenant,
@@ -17,7 +17,6 @@ use meshgate_neutron::{
 
 use crate::{
     Settings, StoreCache, View,
-    follow::upgrades::Upgrade,
     global::GlobalKey,
     releases::{self, Held, Release, ReleaseKey, Releases},
 };
@@ -82,51 +81,12 @@ pub fn doubt_segments(begun: &mut Snapshot) {
     }
 }
 
-/// Whether an epoch that has `begun` so has marks, and may have only API servers of release 0.3.0, which lift none.
-pub fn may_keep_marks(begun: &Snapshot) -> bool {
-    let name = GlobalKey::Upgrade.to_string();
-    let upgrade = begun.globals.iter().find(|it| it.0 == name);
-    let records = begun.tenants.iter().flat_map(|it| &it.records);
-    let mut objects = records.filter_map(|it| it.1.as_ref()?.object.as_ref());
-    !upgrade.is_some_and(|it| decode_stored(&it.1).is_ok_and(|it: Upgrade| it.is_over()))
-        && objects.any(|it| matches!(it, Object::Network(it) if it.is_in_doubt))
-}
-
-/// The writes that lift those marks which the `store` alone shows to be needless.
-pub fn lift_marks(store: &Snapshot) -> Result<Vec<Transaction>, DecodeError> {
-    let view = View::of(store)?;
-    let lift = |whole: &Change| {
-        let head = Head { version: Version(whole.head.version.0 + 1), ..whole.head.clone() };
-        let mended = view.wrongly_marked(view.tenant(whole.tenant)?).into_iter();
-        let clear = mended.filter(|it| !it.1.object.is_withheld && !it.1.object.is_in_doubt);
-        let records = Vec::from_iter(clear.filter_map(|(id, network)| {
-            let old = whole.records.iter().find(|it| it.0 == id)?.1.clone()?;
-            let object = Some(Object::Network(network.object));
-            Some((id, Some(Record { object, written: head.version, ..old })))
-        }));
-        (!records.is_empty()).then(|| Transaction {
-            basis: store.revision,
-            changes: vec![Change { tenant: whole.tenant, head, records }],
-            ..Transaction::default()
-        })
-    };
-    Ok(store.tenants.iter().filter_map(lift).collect())
-}
-
 /// A restore takes no agent back to another release, so the `live` store's record of those stays.
 pub fn keep_upgrade(live: &Snapshot, backup: &mut Snapshot) {
     let name = GlobalKey::Upgrade.to_string();
     if let Some(record) = live.globals.iter().find(|it| it.0 == name) {
         backup.globals.retain(|it| it.0 != name);
         backup.globals.insert(backup.globals.partition_point(|it| it.0 < name), record.clone());
-    }
-}
-
-/// For an epoch that takes its agents from a fleet file. Release 0.2.0 wrote no such file.
-pub fn rule_out_second_format(begun: &mut Snapshot) {
-    let (name, record) = GlobalKey::Upgrade.holding(Some(&Upgrade::at_least(Format::THIRD)));
-    if let Err(at) = begun.globals.binary_search_by(|it| it.0.cmp(&name)) {
-        begun.globals.insert(at, (name, record.unwrap_or_default()));
     }
 }
 

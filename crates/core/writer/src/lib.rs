@@ -33,10 +33,7 @@ mod totals;
 mod view;
 mod write;
 
-pub use erased::{
-    account_for_epoch, doubt_segments, keep_upgrade, lift_marks, may_keep_marks,
-    rule_out_second_format,
-};
+pub use erased::{account_for_epoch, doubt_segments, keep_upgrade};
 pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
 pub use meshgate_model::Shares;

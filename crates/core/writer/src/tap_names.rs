@@ -117,11 +117,6 @@ impl TapNames {
         self.once_shared.iter().filter_map(|&number| self.mark_for(number))
     }
 
-    /// Whether the store would know of every shared name.
-    pub fn are_all_marked(&self) -> bool {
-        self.missing_marks().next().is_none()
-    }
-
     /// Each set of ports that have one name.
     pub fn shared(&self) -> impl Iterator<Item = Vec<ObjectRef>> {
         self.shared.iter().map(|&number| self.ports_with(number).collect())

@@ -93,19 +93,8 @@ impl Totals {
 }
 
 impl View {
-    /// What a host of release 0.3.0 has counted for a listener. It does not name that meter.
-    pub fn unnamed_meter(
-        &self,
-        host: HostId,
-        listener: ObjectRef,
-        totals: Traffic,
-    ) -> Option<ListenerMeter> {
-        let meter = ListenerMeter { id: self.unnamed_id(host), listener: listener.uuid(), totals };
-        (Counts::of(totals) != Counts::default()).then_some(meter)
-    }
-
-    /// It follows the host's name, since a host that is enrolled again keeps its meters.
-    fn unnamed_id(&self, host: HostId) -> u64 {
+    /// The id under which a store may hold a count of release 0.3.0, whose meters had none. The meter outlives upgrades.
+    pub fn unnamed_id(&self, host: HostId) -> u64 {
         match self.tenant(TenantId::FLEET).and_then(|fleet| fleet.get(Id(host.0))) {
             Some(Object::Host(it)) => SipHasher13::new().hash(it.name.as_bytes()),
             _ => !host.0,

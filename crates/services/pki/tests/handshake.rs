@@ -66,7 +66,6 @@ fn the_key_exchange_is_post_quantum_unless_the_client_has_only_ring() {
     };
     assert_eq!(agreed(relay.client_config()), NamedGroup::X25519MLKEM768);
 
-    // As an agent of release 0.2.0 is built.
     #[allow(deprecated)]
     let ring = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
     let mut roots = RootCertStore::empty();

@@ -2,11 +2,8 @@
 
 mod schema;
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use meshgate_model::{Record, Snapshot, decode_stored};
-use meshgate_neutron::Resource;
 use meshgate_schema::Message;
 use meshgate_store::{Store, StoreArgs};
 use meshgate_writer::View;
@@ -20,14 +17,12 @@ It exits with 1 if it lists anything. Delete or change each record, and run it a
 It reads the store itself, so it also works once no API server starts.
 
 Example:
-  meshgate check-rollback 0.3.0 --store 10.0.0.1:2379 --store-credentials DIR";
+  meshgate check-rollback 0.4.0 --store 10.0.0.1:2379 --store-credentials DIR";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Release {
-    #[value(name = "0.2.0")]
-    Second,
-    #[value(name = "0.3.0")]
-    Third,
+    #[value(name = "0.4.0")]
+    Fourth,
 }
 
 #[derive(clap::Args)]
@@ -66,8 +61,7 @@ pub async fn run(args: Args) -> Result<bool> {
 fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
     let own = Schema::parse(include_str!("../../../../../docs/schema.proto"));
     let old = Schema::parse(match release {
-        Release::Second => include_str!("../../../../../tests/formats/0.2.0/schema.proto"),
-        Release::Third => include_str!("../../../../../tests/formats/0.3.0/schema.proto"),
+        Release::Fourth => include_str!("../../../../../tests/formats/0.4.0/schema.proto"),
     });
     let refused = |message, bytes: &[u8]| old.refused(message, bytes, &own);
     let (view, mut found) = (View::of(snapshot)?, Vec::new());
@@ -88,9 +82,7 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
             else {
                 continue;
             };
-            let misread = misread_by_0_2_0(resource).filter(|_| release == Release::Second);
-            let reason = (misread.or(refused_by_0_3_0(resource)).map(String::from))
-                .or_else(|| refused("NeutronResource", meta))
+            let reason = refused("NeutronResource", meta)
                 .or_else(|| refused("ModelRecord", &record.encode()));
             add(format!("{:?}", resource.kind()), tenant.uuid(*id).to_string(), reason);
         }
@@ -107,45 +99,4 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
         found.extend(refused(message, &bytes).map(obstacle));
     }
     Ok(found)
-}
-
-/// What that release and the one before can decode, and would then refuse to edit.
-fn refused_by_0_3_0(resource: &Resource) -> Option<&'static str> {
-    let Resource::Port(port) = resource else { return None };
-    let mut options = port.object.detail.iter().flat_map(|it| &it.dhcp_options);
-    match () {
-        () if port.object.fixed_ips.len() > 32 => Some("over 32 addresses on a port"),
-        () if options.any(|it| it.code == 15 && it.value.is_empty()) => {
-            Some("an empty domain-name")
-        }
-        () => None,
-    }
-}
-
-/// What that release can decode, and would get wrong.
-fn misread_by_0_2_0(resource: &Resource) -> Option<&'static str> {
-    Some(match resource {
-        Resource::Subnet(it) if it.object.cidr.addr().is_ipv6() => "IPv6",
-        Resource::Port(it)
-            if !it.dhcpv6_options.is_empty()
-                || it.object.address_pairs.iter().any(|it| it.cidr.addr().is_ipv6()) =>
-        {
-            "IPv6 address pairs and DHCP options"
-        }
-        Resource::Router(it)
-            if BTreeSet::from_iter(it.object.routes.iter().map(|it| it.destination)).len()
-                < it.object.routes.len() =>
-        {
-            "several next hops"
-        }
-        Resource::SubnetPool(it)
-            if it.is_shared
-                || it.is_default
-                || it.prefixes.iter().any(|it| it.addr().is_ipv6()) =>
-        {
-            "shared, default and IPv6 pools"
-        }
-        Resource::AddressScope(_) | Resource::QosPolicy(_) => "this kind",
-        _ => return None,
-    })
 }

@@ -54,13 +54,6 @@ impl Drop for Daemon {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Release {
-    This,
-    /// 0.2.0 has no announcer, and one worker on one queue.
-    Last,
-}
-
 pub struct Gateway {
     pub agent: Daemon,
     announcer: Option<Daemon>,
@@ -72,13 +65,11 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    fn start(cloud: &Cloud, n: usize, bfd_ms: u32, release: Release) -> Self {
+    fn start(cloud: &Cloud, n: usize, bfd_ms: u32) -> Self {
         let (machine, home) = (Namespace::new(), cloud.dir.path().join(format!("gw{n}")));
         let (fleet, border, dir) = (&cloud.fleet.name, &cloud.internet.name, home.display());
         // The cluster is on loopback addresses, so its underlay carries those.
         let control = tunnel_of(cloud, "host-0").ip();
-        let (queues, workers) =
-            if release == Release::This { ("multi_queue", "--workers 2") } else { ("", "") };
         machine.run(&format!(
             "ip link add under up type veth peer gw{n} netns {fleet}
              ip -n {fleet} link set gw{n} up master underlay
@@ -88,7 +79,7 @@ impl Gateway {
              for other in {control} $(seq -f 127.0.0.1%g 0 2 | grep -v 1{n}$); do
                ip route add $other dev under src 127.0.0.1{n} table local
              done
-             ip tuntap add meshgate0 mode tun {queues}
+             ip tuntap add meshgate0 mode tun multi_queue
              ip link set meshgate0 up
              ip link add uplink up type veth peer gw{n} netns {border}
              ip -n {border} link set gw{n} up master lan
@@ -108,7 +99,7 @@ impl Gateway {
             .map(|it| cloud.process(it)["addresses"]["listen"].as_str().unwrap());
         let commands = [
             format!(
-                "{agent} --name gateway-{n} {tunnel} --relays {} --credentials {dir}/credentials {workers}
+                "{agent} --name gateway-{n} {tunnel} --relays {} --credentials {dir}/credentials --workers 2
                  --outside-tun meshgate0 --dir {dir}/data --runtime-dir {dir}/run --admin-socket {dir}/admin",
                 relays.join(",")
             ),
@@ -117,8 +108,7 @@ impl Gateway {
         let log = home.join("log");
         let bird = format!("bird -f -c {dir}/bird.conf -s {dir}/bird");
         let [agent, _bird] = [&commands[0], &bird].map(|it| Daemon::start(&machine, it, &log));
-        let announcer =
-            (release == Release::This).then(|| Daemon::start(&machine, &commands[1], &log));
+        let announcer = Some(Daemon::start(&machine, &commands[1], &log));
         Self { agent, announcer, _bird, machine, commands, log }
     }
 
@@ -165,8 +155,6 @@ pub struct Site {
     pub gateways: [Gateway; 3],
     _frr: ([Daemon; 3], TempDir),
     pub cloud: Cloud,
-    /// 1 if its only public addresses are IPv4.
-    families: usize,
 }
 
 impl Site {
@@ -180,17 +168,17 @@ impl Site {
             .then(|| Cloud::start_apart(&["--gateways", "0"]))??;
         let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
         cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
-        let site = Self::around_with(cloud, (bfd_ms, zebra_flags), Release::This);
+        let site = Self::around_with(cloud, (bfd_ms, zebra_flags));
         site.await_next_hops(&[0, 1, 2]);
         Some(site)
     }
 
-    /// For a cloud of that release which has no gateway yet.
-    pub fn around(cloud: Cloud, bfd_ms: u32, release: Release) -> Self {
-        Self::around_with(cloud, (bfd_ms, ZEBRA_FLAGS), release)
+    /// For a cloud that has no gateway yet.
+    pub fn around(cloud: Cloud, bfd_ms: u32) -> Self {
+        Self::around_with(cloud, (bfd_ms, ZEBRA_FLAGS))
     }
 
-    fn around_with(cloud: Cloud, (bfd_ms, zebra_flags): (u32, &str), release: Release) -> Self {
+    fn around_with(cloud: Cloud, (bfd_ms, zebra_flags): (u32, &str)) -> Self {
         cloud.fleet.run("ip link add underlay up type bridge; echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet");
         cloud.internet.run(&format!(
             "ip link add lan address 02:00:00:00:00:01 up type bridge
@@ -202,8 +190,8 @@ impl Site {
             SERVERS.join(" "), cloud.fleet.name
         ));
         let _frr = start_frr(&cloud.internet, zebra_flags);
-        let gateways = [0, 1, 2].map(|n| Gateway::start(&cloud, n, bfd_ms, release));
-        Self { gateways, _frr, cloud, families: if release == Release::This { 2 } else { 1 } }
+        let gateways = [0, 1, 2].map(|n| Gateway::start(&cloud, n, bfd_ms));
+        Self { gateways, _frr, cloud }
     }
 
     /// Waits until the border's kernel sends each family to just these gateways.
@@ -214,9 +202,7 @@ impl Site {
                 self.cloud.internet.run("ip route show proto bgp; ip -6 route show proto bgp");
             (0..3).all(|n| {
                 let hops = [format!("via 203.0.113.1{n} "), format!("via 2001:db8:ffff::1{n} ")];
-                hops[..self.families]
-                    .iter()
-                    .all(|hop| routes.contains(hop) == gateways.contains(&n))
+                hops.iter().all(|hop| routes.contains(hop) == gateways.contains(&n))
             })
         });
     }

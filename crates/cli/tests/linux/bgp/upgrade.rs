@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{
-    site::{Gateway, Release, SERVERS, Site},
+    site::{SERVERS, Site},
     streams::{Loss, Streams, echo},
 };
 use crate::{
@@ -25,15 +25,8 @@ const MESHGATE: &str = env!("CARGO_BIN_EXE_meshgate");
 const AGENT: &str = concat!(env!("CARGO_BIN_EXE_meshgate"), "-agent");
 const ETCD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bin/etcd");
 
-/// Release 0.2.0 promises that its hosts leave a dead gateway within this time.
-const FAILOVER: Duration = Duration::from_secs(1);
-
-/// That release leaves it to the operator to give BIRD the pool.
-fn static_route(gateway: &Gateway, verb: &str) {
-    gateway
-        .machine
-        .run(&format!("ip route {verb} 198.18.0.0/15 dev meshgate0 table 77 metric 1000"));
-}
+/// The most that a flow may lose while its host's agent is replaced.
+const RESTART: Duration = Duration::from_secs(1);
 
 fn await_health(cloud: &Cloud) {
     eventually("`meshgate status` exits with 0", || cloud.meshgate("status").0 == 0);
@@ -54,23 +47,10 @@ fn upgrade_processes(cloud: &mut Cloud, kind: &str) {
 }
 
 fn upgrade_gateway(site: &mut Site, n: usize) {
-    static_route(&site.gateways[n], "delete");
-    site.await_next_hops(&[(n + 1) % 3, (n + 2) % 3]);
     site.gateways[n].install(AGENT);
-    // SIGTERM ends that release just as abruptly.
-    site.gateways[n].agent.kill();
-    site.gateways[n].start_agent();
+    site.gateways[n].restart();
     await_health(&site.cloud);
-    static_route(&site.gateways[n], "add");
     site.await_next_hops(&[0, 1, 2]);
-}
-
-fn announce_by_health(site: &mut Site) {
-    site.gateways.iter_mut().for_each(Gateway::start_announcer);
-    eventually("the border router has the pool's last prefix from each", || {
-        site.cloud.internet.run("ip route show 198.19.255.254").matches("via").count() == 3
-    });
-    site.gateways.iter().for_each(|it| static_route(it, "delete"));
 }
 
 /// By UDP and by TCP.
@@ -86,11 +66,10 @@ fn serve(machine: &Namespace, address: IpAddr) {
 
 #[test]
 #[ignore = "it needs the last release's programs"]
-fn an_upgrade_costs_a_failover_for_each_gateway_and_no_connection() {
+fn an_upgrade_costs_only_the_hosts_restarts_and_no_connection() {
     let previous = PathBuf::from(env::var("MG_PREVIOUS").expect("MG_PREVIOUS names a folder"));
     let cloud = Cloud::start_by(&previous.join("meshgate"), &["--gateways", "0"]).unwrap();
-    let mut site = Site::around(cloud, 1_000, Release::Last);
-    site.gateways.iter().for_each(|it| static_route(it, "add"));
+    let mut site = Site::around(cloud, 1_000);
     site.await_next_hops(&[0, 1, 2]);
 
     let cloud = &site.cloud;
@@ -121,17 +100,10 @@ fn an_upgrade_costs_a_failover_for_each_gateway_and_no_connection() {
     let control = step("control plane", &|site| {
         ["store", "relay", "api"].iter().for_each(|it| upgrade_processes(&mut site.cloud, it));
     });
-    let others = [
-        step("gateway-0", &|site| upgrade_gateway(site, 0)),
-        step("gateway-1", &|site| upgrade_gateway(site, 1)),
-        step("gateway-2", &|site| upgrade_gateway(site, 2)),
-        step("hosts", &|site| upgrade_processes(&mut site.cloud, "host")),
-        step("announcing by health", &announce_by_health),
-    ];
-    let restart =
-        step("next rolling restart", &|site| site.gateways.iter_mut().for_each(Gateway::restart));
+    let gateways = step("gateways", &|site| (0..3).for_each(|n| upgrade_gateway(site, n)));
+    let hosts = step("hosts", &|site| upgrade_processes(&mut site.cloud, "host"));
     let status = site.cloud.operate("status");
     assert!(!status.contains("UPGRADING"), "{status}");
-    assert_eq!([control, restart], [Duration::ZERO; 2]);
-    assert!(others.iter().all(|&it| it < FAILOVER), "{others:?}");
+    assert_eq!([control, gateways], [Duration::ZERO; 2]);
+    assert!(hosts < RESTART, "{hosts:?}");
 }

@@ -1,6 +1,6 @@
 //! Carries out an import's steps.
 
-use meshgate_model::{Format, Id};
+use meshgate_model::Id;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -41,7 +41,6 @@ pub(super) fn caller(batch: &Batch<'_>) -> Caller {
 
 pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<()> {
     let caller = &caller(batch);
-    edit.require_format(Format::THIRD, "import", caller)?;
     edit.bootstrap(&batch.holder)?;
     if !edit.is_import {
         edit.is_import = true;
@@ -52,7 +51,10 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
     };
     let done = match step {
         Step::Begin { overwrite } => begin(edit, *overwrite),
-        Step::Lend => sharing::become_lender(edit, caller),
+        Step::Lend => {
+            sharing::become_lender(edit);
+            Ok(())
+        }
         Step::Unlink(uuid) => with(edit, *uuid, unlink),
         Step::Vacate(port) => vacate(edit, caller, port),
         Step::ClearGateway(uuid) => with(edit, *uuid, |edit, _, id| gateway::clear(edit, id)),

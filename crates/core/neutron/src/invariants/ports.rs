@@ -1,9 +1,9 @@
 //! What must hold of a port, whatever has written it.
 
-use meshgate_model::{Format, Id};
+use meshgate_model::Id;
 
 use crate::{
-    Caller, Edit, Error, Resource, Role,
+    Edit, Error, Resource,
     http::Result,
     resources::{logs, ports::restored},
     state::{Port, Stored},
@@ -24,18 +24,9 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
     if has_become(|it| it.object.binding.is_some()) {
         restored::check_first_binding(edit, new)?;
     }
-    if has_become(has_ipv6_settings) {
-        let anybody = Caller { project: String::new(), role: Role::Member };
-        edit.require_format(Format::THIRD, "IPv6 address pairs and DHCP options", &anybody)?;
-    }
     Ok(())
 }
 
 fn is_limited_interface(Port { object, .. }: &Port) -> bool {
     object.router.is_some() && object.detail.as_ref().is_some_and(|it| it.qos_policy.is_some())
-}
-
-fn has_ipv6_settings(port: &Port) -> bool {
-    !port.dhcpv6_options.is_empty()
-        || port.object.address_pairs.iter().any(|it| it.cidr.addr().is_ipv6())
 }

@@ -54,7 +54,7 @@ pub static ADDRESS_GROUPS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    sharing::become_lender(edit, call.caller)?;
+    sharing::become_lender(edit);
     let prefixes =
         call.fields.optional("addresses", |it| read(it, Field::cidr))?.unwrap_or_default();
     put(edit, id, AddressGroup { common, ..AddressGroup::default() }, prefixes)

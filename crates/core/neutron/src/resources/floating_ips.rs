@@ -146,7 +146,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
     let holder = is_remote.then(|| holder.into_owned());
     disassociate(edit, id)?;
     if let Some(holder) = holder {
-        return sharing::floating::associate(edit, call.caller, id, (&holder, association));
+        return sharing::floating::associate(edit, id, (&holder, association));
     }
 
     let mut target: Port = edit.copy(port)?;

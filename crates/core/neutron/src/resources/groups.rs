@@ -67,7 +67,6 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let group: Group = edit.copy(id)?;
     check(call.fields, group.is_default)?;
     if call.fields.optional("stateful", Field::boolean)? == Some(group.is_stateless) {
-        edit.require_format(Format::THIRD, "stateful", call.caller)?;
         require_no_ports(edit, id)?;
         edit.put(id, Group { is_stateless: !group.is_stateless, ..group });
     }

@@ -164,7 +164,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     }
     let foreign = if is_external { recalls::foreign(edit, id) } else { Default::default() };
     require_unused(edit, id, &|address| foreign.contains_key(&address))?;
-    foreign.into_values().try_for_each(|it| recalls::add(edit, caller, it))?;
+    foreign.into_values().try_for_each(|it| recalls::add(edit, it))?;
 
     rbac::remove_all(edit, id, None);
     for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {

@@ -1,6 +1,6 @@
 //! Private VLANs: ports of one network that cannot reach each other.
 
-use meshgate_model::{Format, Id};
+use meshgate_model::Id;
 use serde_json::{Map, Value, json};
 
 use super::Call;
@@ -21,7 +21,6 @@ pub fn assign_network(
     call: Call<'_>,
 ) -> Result<()> {
     if call.fields.optional("pvlan", Field::boolean)? == Some(!network.is_private_vlan) {
-        edit.require_format(Format::THIRD, "pvlan", call.caller)?;
         network.is_private_vlan = !network.is_private_vlan;
         let apart = edit.naming::<Port>(id).filter(|it| it.1.object.community.is_some());
         for (id, mut port) in Vec::from_iter(apart.map(|(id, it)| (id, it.clone()))) {

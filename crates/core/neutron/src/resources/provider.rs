@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Format, HostId, Id, Segment};
+use meshgate_model::{HostId, Id, Segment};
 use serde_json::{Value, json};
 
 use super::Call;
@@ -95,7 +95,6 @@ pub fn place(edit: &mut Edit<'_>, id: Id, network: &mut Network, caller: &Caller
     }
     let is_newly_bridged = !network.external && network.object.segment.is_none();
     if is_newly_bridged {
-        edit.require_format(Format::THIRD, "flat and VLAN networks", caller)?;
         // Two that raced for it would join their projects.
         edit.claims.lock_pools();
     }

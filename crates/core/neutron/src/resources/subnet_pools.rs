@@ -176,13 +176,6 @@ pub(super) fn save(
         return Err(Error::new(400, "IllegalSubnetPoolPrefixBounds", message));
     }
     address_scopes::assign(edit, id, &mut pool, call)?;
-    if pool.is_shared || pool.is_default || pool.scope.is_some() || pool.ip_version() == 6 {
-        edit.require_format(
-            Format::THIRD,
-            "shared, default, scoped or IPv6 subnet pools",
-            call.caller,
-        )?;
-    }
     if pool.is_default && !was_default && any_default(edit, pool.ip_version()).is_some() {
         let reason = "A default subnetpool for this IP family has already been set";
         return Err(Error::invalid("is_default", reason).named("InvalidInput"));

@@ -89,9 +89,6 @@ pub static SUBNETS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     let version = fields.require("ip_version")?.ip_version()?;
-    if version == 6 {
-        edit.require_format(Format::THIRD, "IPv6 subnets", call.caller)?;
-    }
     let address_mode = fields.optional("ipv6_address_mode", read_mode)?;
     let ra_mode = fields.optional("ipv6_ra_mode", read_mode)?;
     let pool = subnet_pools::read_origin(edit, call, version)?;
@@ -138,7 +135,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         ..Default::default()
     };
     let mut subnet = Subnet { common, object, origin, shared_origin, ..Subnet::default() };
-    assign(edit, &mut subnet, call)?;
+    assign(&mut subnet, call)?;
     if subnet.pools.is_empty() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
     }
@@ -181,7 +178,7 @@ fn check_modes(subnet: &model::Subnet) -> Result<()> {
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut subnet: Subnet = edit.copy(id)?;
     let old_gateway = subnet.object.gateway;
-    assign(edit, &mut subnet, call)?;
+    assign(&mut subnet, call)?;
     check_pools(&subnet)?;
     if let Some(address) = old_gateway.filter(|&old| subnet.object.gateway != Some(old))
         && edit.find::<Port>(Key::Address(id, address)).any(|(_, p)| p.object.router.is_some())
@@ -226,11 +223,8 @@ pub(super) fn check_cidr(field: &str, cidr: IpNet) -> Result<()> {
     }
 }
 
-fn assign(edit: &Edit<'_>, subnet: &mut Subnet, call: Call<'_>) -> Result<()> {
+fn assign(subnet: &mut Subnet, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    if fields.filled("service_types").is_some() {
-        edit.require_format(Format::THIRD, "service_types", call.caller)?;
-    }
     if let Some(field) = fields.get("gateway_ip") {
         subnet.object.gateway = fields.optional("gateway_ip", Field::address)?;
         if subnet.object.gateway.is_some_and(|gateway| !subnet.admits(gateway)) {

@@ -1,6 +1,6 @@
 //! Carries out a write within its tenant.
 
-use meshgate_model::{Format, Id};
+use meshgate_model::Id;
 
 use super::{
     Request, crossing, quotas,
@@ -114,7 +114,8 @@ impl Request {
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
             (Route::Lender(_), _) => {
-                sharing::become_lender(edit, &self.caller).map(|()| Response::empty(204))
+                sharing::become_lender(edit);
+                Ok(Response::empty(204))
             }
             _ => Err(Error::no_such_method()),
         }
@@ -307,7 +308,6 @@ fn other_project<'a>(edit: &Edit<'_>, of: &Collection, call: Call<'a>) -> Result
             "Everything in one request must have the same 'project_id'",
         ));
     }
-    edit.require_format(Format::THIRD, "a resource in another project's", caller)?;
     edit.require_own_tenant(project).map(|()| Some(project))
 }
 

@@ -6,7 +6,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Cloud, Edit, Error, Guard, Resource, Shared, Tenant,
+    Cloud, Edit, Error, Guard, Resource, Shared, Tenant,
     http::Result,
     resources::floating_ips::{already_associated, require_no_translation, translation},
     state::{
@@ -16,13 +16,8 @@ use crate::{
 };
 
 /// Records where a floating IP is to lead. A refresh of `holder` then carries that out.
-pub fn associate(
-    edit: &mut Edit<'_>,
-    caller: &Caller,
-    id: Id,
-    (holder, to): (&Tenant, Association),
-) -> Result<()> {
-    super::become_lender(edit, caller)?;
+pub fn associate(edit: &mut Edit<'_>, id: Id, (holder, to): (&Tenant, Association)) -> Result<()> {
+    super::become_lender(edit);
     let others = edit.others(Guard::Use(Shared::Ways(holder.id())));
     let floating: FloatingIp = edit.copy(id)?;
     // Its copy may not have been made yet.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{self as model, Format, Id, ObjectRef, Remote};
+use meshgate_model::{self as model, Id, ObjectRef, Remote};
 
 use super::address_groups;
 use crate::{
@@ -23,9 +23,6 @@ pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
     let guard = |it| if it == home { Guard::Refresh } else { Guard::originals(it) };
     let owner = edit.owner_of(uuid, guard);
     let source = owner.object_ref(GROUPS.find_for(caller, &owner, uuid, Operation::See)?);
-    if source.tenant != edit.id() {
-        edit.require_format(Format::THIRD, "another project's security group", caller)?;
-    }
     Ok(local_id(edit, source))
 }
 

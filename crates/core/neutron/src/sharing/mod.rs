@@ -13,7 +13,7 @@ pub(crate) mod qos;
 pub(crate) mod recalls;
 
 pub use floating::has_lost_its_port;
-use meshgate_model::{Format, ObjectRef};
+use meshgate_model::ObjectRef;
 pub use recalls::is_recalled;
 
 use crate::{
@@ -77,13 +77,11 @@ fn is_named_here(holder: &Tenant, copy: &GroupCopy) -> bool {
 }
 
 /// Lets other tenants make copies of this one's resources, once this write is saved.
-pub(crate) fn become_lender(edit: &mut Edit<'_>, caller: &Caller) -> Result<()> {
+pub(crate) fn become_lender(edit: &mut Edit<'_>) {
     if !edit.is_lender() {
-        edit.require_format(Format::THIRD, "sharing between projects", caller)?;
         let id = edit.take_id();
         edit.put(id, Lender::default());
     }
-    Ok(())
 }
 
 /// Most resources can name only those of their own tenant. If the caller sees the one that was not found,

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, net::Ipv4Addr};
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Guard, Tenant,
+    Edit, Guard, Tenant,
     http::Result,
     resources::floating_ips,
     state::{FloatingIp, Key, Recall},
@@ -25,9 +25,9 @@ pub fn foreign(edit: &Edit<'_>, network: Id) -> BTreeMap<Ipv4Addr, ObjectRef> {
 }
 
 /// For the write that deletes the network of the floating IP `source`.
-pub fn add(edit: &mut Edit<'_>, caller: &Caller, source: ObjectRef) -> Result<()> {
+pub fn add(edit: &mut Edit<'_>, source: ObjectRef) -> Result<()> {
     // Only a lender's answers wait for refreshes.
-    super::become_lender(edit, caller)?;
+    super::become_lender(edit);
     let id = edit.take_id();
     edit.put(id, Recall { source, ..Recall::default() });
     Ok(())

@@ -3,7 +3,7 @@
 //! Neutron makes a project's default security group on its first *read*. Here the group has fixed
 //! ids, so a read can show it without a write, and the tenant's first change stores the same.
 
-use meshgate_model::{self as model, Direction, Ethertype, Format, Id, Remote, TenantId};
+use meshgate_model::{self as model, Direction, Ethertype, Id, Remote, TenantId};
 
 use super::{Common, DefaultRule, Group, Resource, Rule, Tenant};
 use crate::{
@@ -44,10 +44,8 @@ pub fn default_group(now: u64) -> Group {
 
 /// The rules that a new group gets, each with the id of its template.
 pub fn first_rules(group: Id, is_default: bool, cloud: &dyn Cloud) -> Vec<(Id, Rule)> {
-    let takes_ipv6 = !cloud.is_upgrading_to(Format::THIRD);
     let applies = |(_, template): &(Id, &DefaultRule)| {
-        (if is_default { template.in_default } else { template.in_others })
-            && (takes_ipv6 || template.object.ethertype == Ethertype::Ipv4)
+        if is_default { template.in_default } else { template.in_others }
     };
     let copy = |(id, template): (Id, &DefaultRule)| {
         let mut rule = Rule { common: Common::new(cloud.now()), ..template.to_rule() };

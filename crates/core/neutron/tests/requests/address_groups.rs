@@ -1,6 +1,6 @@
 //! Address groups. After each write the harness checks every copy.
 
-use meshgate_model::{Format, MAX_TRANSACTION_BYTES, encode_stored};
+use meshgate_model::{MAX_TRANSACTION_BYTES, encode_stored};
 use serde_json::{Value, json};
 
 use crate::harness::Api;
@@ -30,8 +30,6 @@ fn addresses_are_normalised_and_an_edit_is_all_or_nothing() {
         (&shown["addresses"], &shown["revision_number"]),
         (&json!(["fd00::/64"]), &json!(3))
     );
-    api.cloud.old_format = Some(Format::SECOND);
-    api.refused("POST address-groups", json!({"address_group": {}}), 409, "UpgradeInProgress");
 }
 
 #[test]

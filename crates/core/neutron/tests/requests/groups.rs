@@ -1,6 +1,5 @@
 //! Security groups and their rules.
 
-use meshgate_model::Format;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, column, text};
@@ -157,18 +156,6 @@ fn new_groups_get_the_default_rules_that_an_admin_has_set() {
 }
 
 #[test]
-fn no_ipv6_rule_is_stored_while_an_older_server_could_show_it_as_ipv4() {
-    let mut api = Api::new();
-    api.cloud.old_format = Some(Format::SECOND);
-    let group = new_group(&mut api);
-    assert_eq!(rules_of(&group), ["egress IPv4"]);
-    let rule =
-        json!({"security_group_id": group["id"], "direction": "egress", "ethertype": "IPv6"});
-    let body = json!({"security_group_rule": rule});
-    api.refused("POST security-group-rules", body, 409, "UpgradeInProgress");
-}
-
-#[test]
 fn a_firewall_log_is_for_admins_and_goes_with_its_group() {
     let mut api = Api::new();
     let group = api.sign_in("a").create("security_group", json!({}));
@@ -202,11 +189,4 @@ fn a_port_is_never_in_both_stateful_and_stateless_groups() {
     api.set("port", &port, json!({"security_groups": groups[1..]}));
     assert!(!api.sent(&port).0.is_stateless);
     assert_eq!(api.set("security_group", &groups[0], json!({"stateful": true}))["stateful"], true);
-    api.cloud.old_format = Some(meshgate_model::Format::SECOND);
-    api.refused(
-        "POST security-groups",
-        json!({"security_group": {"stateful": false}}),
-        409,
-        "Upgrade",
-    );
 }

@@ -1,6 +1,5 @@
 //! What must hold after any write, whichever way that has reached a resource.
 
-use meshgate_model::Format;
 use serde_json::{Value, json};
 
 use crate::{
@@ -191,21 +190,4 @@ fn a_floating_ip_that_loses_a_port_abroad_has_a_new_revision() {
         api.create("floatingip", json!({"floating_network_id": api.public, "port_id": port}));
     api.delete(&format!("ports/{port}"));
     assert_eq!(api.show("floatingip", &floating)["revision_number"], 2);
-}
-
-#[test]
-fn a_port_gets_nothing_of_ipv6_during_an_upgrade() {
-    let mut api = Api::new();
-    let network = api.create("network", json!({}));
-    api.cloud.old_format = Some(Format::SECOND);
-    for (name, entry) in [
-        ("allowed_address_pairs", json!({"ip_address": "fd00::5"})),
-        (
-            "extra_dhcp_opts",
-            json!({"opt_name": "dns-server", "opt_value": "fd00::5", "ip_version": 6}),
-        ),
-    ] {
-        let port = json!({"port": {"network_id": network, name: [entry]}});
-        api.refused("POST ports", port, 409, "UpgradeInProgress");
-    }
 }

@@ -1,6 +1,5 @@
 //! Answers that Neutron 29 gave. `make neutron` compares many more with a running one.
 
-use meshgate_model::Format;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, column, text};
@@ -216,15 +215,12 @@ fn an_mtu_under_68_leaves_no_room_for_a_subnet() {
 }
 
 #[test]
-fn a_destination_may_have_several_next_hops_once_every_host_agrees_on_the_choice() {
+fn a_destination_may_have_several_next_hops() {
     let mut api = Api::new();
     let line = format!("PUT routers/{}", api.routed("10.0.0.0/24").router);
     let routes =
         ["10.0.0.8", "10.0.0.9"].map(|it| json!({"destination": "10.1.0.0/16", "nexthop": it}));
     let body = json!({"router": {"routes": routes}});
-    api.cloud.old_format = Some(Format::SECOND);
-    api.refused(&line, body.clone(), 409, "UpgradeInProgress");
-    api.cloud.old_format = None;
     assert_eq!(api.ok(&line, body)["router"]["routes"], json!(routes));
 }
 

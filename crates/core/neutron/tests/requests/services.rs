@@ -318,11 +318,4 @@ fn a_vlan_has_one_network_whose_vms_run_only_on_hosts_with_its_physical_network(
             why,
         );
     }
-    api.cloud.old_format = Some(meshgate_model::Format::SECOND);
-    api.refused(
-        "POST networks",
-        json!({"network": provider("flat", Some("physnet1"), None)}),
-        409,
-        "UpgradeInProgress",
-    );
 }

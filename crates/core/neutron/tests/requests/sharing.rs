@@ -1,6 +1,5 @@
 //! One project's use of another's networks, groups and pools. After each write the harness checks every copy.
 
-use meshgate_model::Format;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, Routed, column, text};
@@ -279,27 +278,6 @@ fn a_pool_that_is_shared_later_keeps_its_first_subnets_ranges() {
         409,
         "bob",
     );
-}
-
-#[test]
-fn nothing_is_shared_until_every_process_is_upgraded() {
-    let mut api = Api::new();
-    let (network, public) = (api.create("network", json!({})), api.public.clone());
-    let group = api.sign_in("admin").create("security_group", json!({}));
-    api.cloud.old_format = Some(Format::SECOND);
-    let implied =
-        text(&api.get(&format!("rbac-policies?object_id={public}"))["rbac_policies"][0]["id"]);
-    let before = api.cloud.tenants.clone();
-    for (line, body) in [
-        (format!("PUT networks/{network}"), json!({"network": {"shared": true}})),
-        ("POST ports".into(), json!({"port": {"network_id": public}})),
-        ("POST ports".into(), json!({"port": {"network_id": network, "project_id": "bob"}})),
-        ("POST ports".into(), json!({"port": {"network_id": network, "security_groups": [group]}})),
-        (format!("DELETE rbac-policies/{implied}"), Value::Null),
-    ] {
-        api.refused(&line, body, 409, "UpgradeInProgress");
-    }
-    assert!(before == api.cloud.tenants);
 }
 
 #[test]

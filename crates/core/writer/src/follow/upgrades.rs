@@ -6,10 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Format, Formats, HostId, Id, TenantId, Transaction};
-use meshgate_neutron::{
-    Tenant,
-    state::{Access, Kind, Network, Policy, Port, Subnet},
-};
 use meshgate_schema::Schema;
 
 use crate::{View, global::GlobalKey};
@@ -45,39 +41,15 @@ impl Default for Upgrade {
 }
 
 impl Upgrade {
-    /// That of a cloud whose agents are only known to support `format`.
-    pub fn at_least(format: Format) -> Self {
-        Self { to: format, ..Self::default() }
-    }
-
-    /// Whether every agent has been seen on the newest format.
-    pub fn is_over(&self) -> bool {
-        self.to >= NEWEST && self.awaited.is_empty()
-    }
-
     fn format_of(&self, agent: HostId) -> Format {
         let is_later = self.last.is_some_and(|it| it < agent.serial());
         if is_later || self.awaited.binary_search(&agent).is_ok() { self.from } else { self.to }
     }
 }
 
-/// Whether it has something that shows that the cloud has been on the third format.
-fn uses_third_format(tenant: &Tenant) -> bool {
-    let kinds = [Kind::Balancer, Kind::Trunk, Kind::AddressGroup, Kind::Log, Kind::QosPolicy];
-    kinds.into_iter().chain([Kind::AddressScope, Kind::ImportRecord]).any(|it| tenant.count(it) > 0)
-        || tenant.all::<Policy>().any(|(_, it)| it.access != Access::External)
-        || tenant.all::<Subnet>().any(|(_, it)| it.object.cidr.addr().is_ipv6())
-        || tenant.all::<Network>().any(|(_, it)| it.object.segment.is_some())
-        || tenant
-            .all::<Port>()
-            .any(|(_, it)| it.object.is_stateless || it.object.project().guest().is_some())
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Upgrades {
     stored: Option<Upgrade>,
-    /// Looked for once, and only in a store without that record.
-    uses_third_format: Option<bool>,
     /// What each connected agent supports at least, and each that has left since the store was last right.
     seen: BTreeMap<HostId, Format>,
     /// Those two together, unless either has changed.
@@ -90,7 +62,7 @@ pub(super) struct Upgrades {
 
 impl Upgrades {
     pub fn on_stored(&mut self, stored: Option<Upgrade>) {
-        (self.stored, self.current, self.uses_third_format) = (stored, None, None);
+        (self.stored, self.current) = (stored, None);
     }
 
     pub fn on_fleet_change(&mut self) {
@@ -124,13 +96,9 @@ impl Upgrades {
 
     fn current(&mut self, view: &View) -> &Upgrade {
         self.current.get_or_insert_with(|| {
-            // The store is from a release that kept no record. Only a sign of 0.3.0 rules out 0.2.0.
-            let stored = self.stored.clone().unwrap_or_else(|| {
-                let look = || view.tenants().any(uses_third_format);
-                let is_third = self.seen.values().any(|&it| it == Format::THIRD)
-                    || *self.uses_third_format.get_or_insert_with(look);
-                Upgrade::at_least(if is_third { Format::THIRD } else { Format::SECOND })
-            });
+            // A backup of an early release has no record.
+            let unrecorded = Upgrade { to: Formats::SUPPORTED.oldest, ..Upgrade::default() };
+            let stored = self.stored.as_ref().unwrap_or(&unrecorded);
             let mut current = Upgrade::default();
             self.names.clear();
             for (id, host) in view.hosts() {

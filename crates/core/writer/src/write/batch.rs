@@ -150,8 +150,7 @@ impl<'a> Batch<'a> {
             self.addresses = addresses;
             return Decision::NoRoom(refusal);
         }
-        let saved_reply =
-            write.key.as_ref().map(|key| key.saved_reply(&response, self.context.view.format));
+        let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         // Nova would unplug a NIC that Neutron still serves. Of a real change, Neutron has told it.
         if !matches!(&write.work, Work::Request(it) if it.is_import()) {
@@ -333,11 +332,7 @@ impl<'a> Batch<'a> {
         let (id, version) = (base.id(), draft.version());
         let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
-        let mut head = Head { version, writer: context.settings.server, ..tenant.head().clone() };
-        // Only release 0.2.0 reads this. Without it, that doubts every port's device name after a start.
-        if context.view.tap_names.are_all_marked() {
-            head.checked_id = Some(head.last_id);
-        }
+        let head = Head { version, writer: context.settings.server, ..tenant.head().clone() };
         // A change without records has nothing to fail on.
         let _ = tenant.apply(&Change { tenant: id, head: head.clone(), records: Vec::new() });
         let change = Change { tenant: id, head, records };

@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeMap, hash::Hasher};
 
-use meshgate_model::Format;
 use meshgate_neutron::{Caller, Cloud, Error, Request, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -58,17 +57,11 @@ impl IdempotencyKey {
         Self { max_unnamed_bytes: usize::MAX, ..self }
     }
 
-    pub(super) fn saved_reply(&self, response: &Response, format: Format) -> SavedReply {
+    pub(super) fn saved_reply(&self, response: &Response) -> SavedReply {
         let named = (response.body.len() > MAX_WHOLE_BYTES).then(|| ids_in(&response.body));
         let whole =
             if response.body.len() > self.max_unnamed_bytes { &b"{}"[..] } else { &response.body };
-        let body = match named.flatten() {
-            // An older server would wrap it in that empty name.
-            Some(KeptBody::One(name, _)) if name.is_empty() && format < Format::FOURTH => {
-                KeptBody::Whole(response.body.to_vec())
-            }
-            named => named.unwrap_or_else(|| KeptBody::Whole(whole.to_vec())),
-        };
+        let body = named.flatten().unwrap_or_else(|| KeptBody::Whole(whole.to_vec()));
         SavedReply { key: self.digest, request: self.request, status: response.status, body }
     }
 

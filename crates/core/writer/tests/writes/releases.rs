@@ -3,7 +3,7 @@
 use meshgate_model::{Formats, Object, Outcome, Snapshot};
 use meshgate_neutron::state::lbaas::Member;
 use meshgate_wire::stream::{Devices, Progress};
-use meshgate_writer::{View, Work, Write, account_for_epoch, doubt_segments, lift_marks};
+use meshgate_writer::{View, Work, Write, account_for_epoch, doubt_segments};
 use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::post, store::Store};
@@ -865,35 +865,6 @@ fn a_wiped_store_doubts_its_vlans_until_every_host_has_caught_up() {
     }
     rig.feed(0);
     assert_eq!(rig.get("admin", &format!("networks/{}", network["id"].as_str().unwrap())), network);
-}
-
-#[test]
-fn a_restore_itself_lifts_the_doubt_of_a_vlan_that_no_host_can_have_for_another() {
-    for (is_store_lost, is_given_away) in [(false, false), (false, true), (true, false)] {
-        let rig = &mut start();
-        let vlan = |rig: &mut Rig, project| {
-            let network = json!({"project_id": project, "provider:network_type": "vlan",
-                "provider:physical_network": "cable", "provider:segmentation_id": 100});
-            run(rig, post("admin", "network", network)).1
-        };
-        let network = vlan(rig, "red");
-        let backup = in_doubt(&rig.store);
-        if is_given_away {
-            delete(rig, "network", &network);
-            let network = vlan(rig, "green");
-            vm(rig, "green", network["id"].as_str().unwrap());
-        }
-        if is_store_lost {
-            rig.store = backup.restored();
-        } else {
-            switch_epoch(rig, &backup);
-        }
-        for lift in lift_marks(&rig.store.snapshot()).unwrap() {
-            assert!(matches!(rig.store.commit(&lift), Outcome::Saved(_)));
-        }
-        let is_doubted = |it: &Object| matches!(it, Object::Network(it) if it.is_in_doubt);
-        assert_eq!(objects(&rig.store.snapshot()).any(is_doubted), is_store_lost || is_given_away);
-    }
 }
 
 #[test]

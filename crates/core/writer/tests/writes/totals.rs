@@ -59,7 +59,7 @@ fn a_balancer_keeps_the_totals_of_its_deleted_listeners() {
 }
 
 #[test]
-fn a_meter_counts_once_whether_or_not_its_host_names_it() {
+fn a_meter_counts_once_whether_or_not_it_was_stored_with_its_name() {
     let rig = &mut Rig::new("198.18.0.0/24");
     rig.confirm(&GATEWAYS);
     let (network, _) = rig.routed_network("red");
@@ -67,21 +67,17 @@ fn a_meter_counts_once_whether_or_not_its_host_names_it() {
     let fields = json!({"loadbalancer_id": balancer, "protocol": "TCP", "protocol_port": 80});
     let listener = make(rig, "listener", fields);
     let steps = [
-        ("on 0.3.0", None, 10, 10),
-        ("later", None, 12, 12),
-        ("rebooted", None, 5, 17),
-        ("upgraded", Some(7), 6, 18),
-        ("rolled back", None, 8, 20),
-        ("upgraded by a reboot", Some(8), 1, 21),
-        ("rebooted again", Some(9), 30, 51),
+        ("as 0.3.0 stored it", None, 10, 10),
+        ("upgraded", Some(7), 12, 12),
+        ("rebooted", Some(8), 39, 51),
     ];
     for (step, id, total_connections, expected) in steps {
         rig.feed(0);
         let view = rig.servers[0].cache.view();
         let of = view.locate(listener).unwrap();
         let totals = Traffic { total_connections, ..Traffic::default() };
-        let meter = view.unnamed_meter(HostId(1), of, totals).unwrap();
-        let reading = (HostId(1), ListenerMeter { id: id.unwrap_or(meter.id), ..meter });
+        let id = id.unwrap_or(view.unnamed_id(HostId(1)));
+        let reading = (HostId(1), ListenerMeter { id, listener, totals });
         let (sum, save) = view.add_up(view, (of, &[of]), &[reading]).unwrap();
         assert_eq!(sum.total_connections, expected, "{step}");
         assert!(matches!(rig.store.commit(&save), Outcome::Saved(_)));

@@ -18,17 +18,6 @@ use crate::{
 
 const ADVICE: &str = "Until a version is released, `make formats` writes its fixtures again.";
 
-/// How the lines begin of messages that this release refuses, and that their senders can do without.
-/// With them 0.2.0's agents vouched for each other after a reboot or a restore.
-const RETIRED: &[&str] = &[
-    "DatapathRestoreNote ",
-    "DatapathWitnessMessage ",
-    "DatapathPeeringMessage ca3e",
-    "DatapathPeeringMessage d23e",
-    "DatapathPeeringMessage da3e",
-    "DatapathPeeringMessage e23e",
-];
-
 fn releases() -> Vec<PathBuf> {
     let all = fs::read_dir(root().join("tests/formats")).unwrap().map(|it| it.unwrap().path());
     let releases: Vec<_> = all.filter(|path| path.is_dir()).collect();
@@ -128,11 +117,7 @@ fn misread(lines: &str, exactly: bool) -> Vec<String> {
             Some(Ok(again)) => (exactly && again != bytes).then(|| format!("{line} is changed")),
         }
     };
-    lines
-        .lines()
-        .filter(|line| !RETIRED.iter().any(|it| line.starts_with(it)))
-        .filter_map(check)
-        .collect()
+    lines.lines().filter_map(check).collect()
 }
 
 #[test]

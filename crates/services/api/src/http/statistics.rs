@@ -1,6 +1,6 @@
 //! A load balancer's statistics. The API asks the project's hosts, and adds their answers to the saved totals.
 
-use std::{collections::BTreeSet, mem::take, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_model::{HostId, ObjectRef, Outcome};
 use meshgate_neutron::{Caller, Error, Response};
@@ -94,27 +94,15 @@ async fn survey(
     let former = listeners.iter().flat_map(|&it| view.hosts_with_totals(it));
     let hosts =
         BTreeSet::from_iter(former.filter(|&it| view.is_present(it)).chain(own.iter().copied()));
-    let query =
-        |of: &[ObjectRef]| Query::Traffic { listeners: of.iter().map(|it| it.uuid()).collect() };
-    let (mut found, mut is_heard, mut older) = (Survey::default(), own.is_empty(), Vec::new());
+    let query = Query::Traffic { listeners: listeners.iter().map(|it| it.uuid()).collect() };
+    let (mut found, mut is_heard) = (Survey::default(), own.is_empty());
     for (host, answer) in
-        server.links.survey_within(patience, hosts.into_iter().collect(), &query(listeners)).await
+        server.links.survey_within(patience, hosts.into_iter().collect(), &query).await
     {
         let Some(Answer::Traffic { sum, meters }) = answer else { continue };
         found.active = found.active.saturating_add(sum.active_connections);
-        older.extend((meters.is_none() && sum != Traffic::default()).then_some(host));
         found.readings.extend(meters.into_iter().flatten().map(|it| (host, it)));
         is_heard = true;
-    }
-    // Release 0.3.0 gives only the sum of the listeners that it is asked about.
-    for &listener in listeners {
-        for (host, answer) in
-            server.links.survey_within(patience, take(&mut older), &query(&[listener])).await
-        {
-            let Some(Answer::Traffic { sum, .. }) = answer else { continue };
-            found.readings.extend(view.unnamed_meter(host, listener, sum).map(|it| (host, it)));
-            older.push(host);
-        }
     }
     is_heard.then_some(found).ok_or_else(no_answer)
 }

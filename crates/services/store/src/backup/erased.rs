@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use meshgate_model::{Epoch, Outcome, Revision, Snapshot};
-use meshgate_writer::{account_for_epoch, lift_marks, may_keep_marks};
+use meshgate_writer::account_for_epoch;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::claim::{Claim, TAKEN_OVER};
@@ -14,29 +14,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The epoch has begun whatever becomes of this. Without it, the API servers wait for every host.
 pub(super) async fn account(claim: &Claim<'_>, epochs: (Epoch, Epoch), begun: Snapshot) {
-    let may_keep_marks = may_keep_marks(&begun);
     if let Err(error) = write(claim, epochs, begun).await {
         tracing::warn!("new ports wait until every host has the new epoch: {error:#}");
-    } else if may_keep_marks && let Err(error) = open_networks(claim).await {
-        tracing::warn!("provider networks wait for an API server of this release: {error:#}");
     }
-}
-
-/// The API servers may write those tenants meanwhile.
-async fn open_networks(claim: &Claim<'_>) -> anyhow::Result<()> {
-    for _ in 0..MAX_TRIES {
-        let (store, _) = claim.client.snapshot(claim.client.tip().await?).await?;
-        let mut are_saved = true;
-        for transaction in spawn_blocking(move || lift_marks(&store)).await?? {
-            let outcome = claim.client.commit(&transaction, async {}).await;
-            are_saved &= matches!(outcome, Outcome::Saved(_));
-        }
-        if are_saved {
-            return Ok(());
-        }
-        sleep(RETRY_PAUSE).await;
-    }
-    bail!("their projects keep being written")
 }
 
 async fn write(

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::{Epoch, Format, Snapshot, restore::knows_fleet};
+use meshgate_model::{Epoch, Snapshot, restore::knows_fleet};
 use meshgate_telemetry::tell;
 use meshgate_writer::{FleetChanges, View, keep_upgrade};
 use tokio::signal::unix::{SignalKind, signal};
@@ -82,7 +82,6 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     if let Some(live) = live.filter(|_| !old.is_blank() && old.closure.is_none())
         && let Ok(view) = View::of(&live)
     {
-        require_no_upgrade(&view)?;
         view.annotate(&mut snapshot);
         keep_upgrade(&live, &mut snapshot);
     }
@@ -98,17 +97,6 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         Ok(())
     })
     .await
-}
-
-/// Release 0.2.0 lacks the rules that make a restore safe.
-fn require_no_upgrade(live: &View) -> anyhow::Result<()> {
-    if let Some((format, _)) = live.upgrade() {
-        ensure!(
-            format >= Format::THIRD,
-            "the upgrade from 0.2.0 is not over; finish it first, by what `meshgate status` says under UPGRADING"
-        );
-    }
-    Ok(())
 }
 
 /// No write is lost. If it is interrupted on a store that was open, the supervisors finish it.

@@ -61,9 +61,6 @@ pub(super) async fn begin_epoch(
     ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
 
     meshgate_writer::doubt_segments(&mut snapshot);
-    if terms.old.is_blank() && terms.fleet.is_some_and(|it| !it.hosts.is_empty()) {
-        meshgate_writer::rule_out_second_format(&mut snapshot);
-    }
     let (keys, mark) = (client.keys.epoch(epoch), rand::random());
     let backed_up = kept_part(&snapshot.tenants);
     let seeds = (rand::random(), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{FixedIp, Floating, Format, Id, Mac};
+use meshgate_model::{FixedIp, Floating, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
@@ -24,12 +24,7 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
     if !public::is_external(edit, network) {
         return Ok(());
     }
-    let held = match edit.get::<Port>(id) {
-        Some(old) => old.object.fixed_ips.clone(),
-        None => edit
-            .require_format(Format::THIRD, "a port on an external network", call.caller)
-            .map(|()| Default::default())?,
-    };
+    let held = edit.get::<Port>(id).map(|old| old.object.fixed_ips.clone()).unwrap_or_default();
     let router = uplink::ensure(edit, network)?;
     release(edit, held.iter().filter(|it| !port.object.fixed_ips.contains(it)));
     let project = super::project(edit, port).to_owned();

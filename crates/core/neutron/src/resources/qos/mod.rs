@@ -62,7 +62,7 @@ const fn always_empty(path: &'static str) -> Action {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     call.caller.require_admin("Creating a QoS policy")?;
-    sharing::become_lender(edit, call.caller)?;
+    sharing::become_lender(edit);
     edit.put(id, QosPolicy { common, ..QosPolicy::default() });
     update(edit, id, call)
 }

@@ -125,10 +125,9 @@ pub fn store_policies(edit: &mut Edit<'_>, network: Id) -> Result<()> {
     Ok(())
 }
 
-fn take(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<Policy> {
+fn take(edit: &mut Edit<'_>, id: Id) -> Result<Policy> {
     let policy: Policy = edit.copy(id)?;
     if edit.is_implied(id) {
-        edit.require_format(POLICIES.since, POLICIES.plural, caller)?;
         store_policies(edit, policy.resource)?;
     } else {
         edit.remove(id);
@@ -142,7 +141,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     if edit.copy::<Policy>(id)?.target == target {
         return Ok(());
     }
-    let old = take(edit, id, call.caller)?;
+    let old = take(edit, id)?;
     // Neutron does not let a QoS policy's new target stand in for its old one.
     if edit.get::<crate::state::QosPolicy>(old.resource).is_some() && target != EVERYONE {
         users::require_none(edit, &old)?;
@@ -152,7 +151,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
-    let old = take(edit, id, caller)?;
+    let old = take(edit, id)?;
     users::require_none(edit, &old)?;
     let is_external = |policy: &Policy| policy.access == Access::External;
     if is_external(&old) && !edit.naming(old.resource).any(|(_, it)| is_external(it)) {
@@ -171,7 +170,6 @@ pub fn set_for_everyone(
     match (edit.policy(resource, access, EVERYONE), is_wanted) {
         (None, true) => {
             caller.require_admin("Sharing with every project")?;
-            edit.require_format(POLICIES.since, "shared", caller)?;
             let (id, common) = (edit.take_id(), Common::new(edit.cloud.now()));
             let policy =
                 Policy { common, resource, target: EVERYONE.into(), access, ..Policy::default() };

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, net::IpAddr};
 
-use meshgate_model::{Format, Id, ObjectRef};
+use meshgate_model::{Id, ObjectRef};
 use serde_json::{Value, json};
 
 use super::{settle_distant_ports, settle_subnets};
@@ -64,9 +64,6 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     if let Some(is_gateway_chosen) = is_chosen {
         edit.put(id, Router { is_gateway_chosen, ..edit.copy(id)? });
     }
-    if !ipv6.is_empty() {
-        edit.require_format(Format::THIRD, "a router's external IPv6 address", caller)?;
-    }
     assign_ipv6(edit, id, ipv6.pop().map(|(subnet, address)| (&external, subnet, address)))
 }
 
@@ -127,7 +124,6 @@ fn assign_ipv4(
     snat: bool,
 ) -> Result<()> {
     if external.lacks_ipv4() && wish.address.is_none() && wish.subnet.is_none() {
-        edit.require_format(Format::THIRD, "routers on external networks without IPv4", caller)?;
         disconnect(edit, id)?;
         let mut router: Router = edit.copy(id)?;
         router.ipv6_gateway = Some(Ipv6Gateway { network: external.id(), enable_snat: snat });
@@ -193,9 +189,7 @@ fn disconnect(edit: &mut Edit<'_>, id: Id) -> Result<()> {
 
 /// Puts a router, with a copy of its address for the agents.
 pub fn save(edit: &mut Edit<'_>, id: Id, mut router: Router) {
-    // An API server of release 0.2.0 would change the address and leave the copy.
-    let gateway = router.gateway.filter(|_| !edit.cloud.is_upgrading_to(Format::THIRD));
-    router.object.public_address = gateway.map(|it| it.address.into());
+    router.object.public_address = router.gateway.map(|it| it.address.into());
     edit.put(id, router);
 }
 

@@ -90,18 +90,13 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         field.fixed(true, "Every router is distributed and highly available")?;
     }
     call.fields.assign("admin_state_up", &mut router.object.up, Field::boolean)?;
-    call.fields.assign("routes", &mut router.object.routes, |f| {
-        routes::replace(edit, id, call.caller, f)
-    })?;
+    call.fields.assign("routes", &mut router.object.routes, |f| routes::replace(edit, id, f))?;
     if call.fields.get("snat_address_count").is_some() {
         let count = call
             .fields
             .optional("snat_address_count", |it| it.integer_in(0..=MAX_SNAT_ADDRESSES))?;
         // Terraform can send no null.
         router.snat_address_count = count.filter(|&it| it > 0);
-        if router.snat_address_count.is_some() {
-            edit.require_format(Format::THIRD, "snat_address_count", call.caller)?;
-        }
     }
     let is_freed = router.snat_address_count.is_none() && ranges::are_fixed(edit, id);
     gateway::save(edit, id, router);

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Format, Id, Route};
+use meshgate_model::{Id, Route};
 
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Edit, Error, Tenant,
     http::{Field, Result},
     resources::action::Arguments,
     state::{Key, Router},
@@ -27,15 +27,10 @@ pub fn read(field: Field<'_>) -> Result<Route> {
 }
 
 /// Reads the `routes` attribute.
-pub(super) fn replace(
-    edit: &Edit<'_>,
-    router: Id,
-    caller: &Caller,
-    field: Field<'_>,
-) -> Result<Vec<Route>> {
+pub(super) fn replace(edit: &Edit<'_>, router: Id, field: Field<'_>) -> Result<Vec<Route>> {
     let routes = field.set(MAX_ROUTES, read)?;
     routes.iter().try_for_each(|route| check_nexthop(edit, router, route))?;
-    check_list(edit, caller, &routes)?;
+    check_list(&routes)?;
     Ok(routes)
 }
 
@@ -47,7 +42,7 @@ pub fn add(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<()> {
         check_nexthop(edit, id, &route)?;
         router.object.routes.push(route);
     }
-    check_list(edit, given.caller, &router.object.routes)?;
+    check_list(&router.object.routes)?;
     edit.put(id, router);
     Ok(())
 }
@@ -76,7 +71,7 @@ fn check_nexthop(tenant: &Tenant, router: Id, route: &Route) -> Result<()> {
     Ok(())
 }
 
-fn check_list(edit: &Edit<'_>, caller: &Caller, routes: &[Route]) -> Result<()> {
+fn check_list(routes: &[Route]) -> Result<()> {
     if routes.len() > MAX_ROUTES {
         let message = format!("The number of routes exceeds the maximum {MAX_ROUTES}.");
         return Err(Error::new(400, "RoutesExhausted", message));
@@ -90,10 +85,6 @@ fn check_list(edit: &Edit<'_>, caller: &Caller, routes: &[Route]) -> Result<()> 
                 route,
                 &format!("a destination may have {MAX_NEXT_HOPS} next hops"),
             ));
-        }
-        if *count > 1 {
-            // An older host would choose another next hop than the others.
-            edit.require_no_upgrade(Format::THIRD, "several next hops", caller)?;
         }
     }
     Ok(())

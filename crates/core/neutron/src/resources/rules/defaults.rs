@@ -83,8 +83,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     Ok(())
 }
 
-fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
-    edit.require_format(DEFAULT_RULES.since, DEFAULT_RULES.plural, caller)?;
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     edit.remove(id);
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{self as model, Direction, Ethertype, Format, Id, Remote};
+use meshgate_model::{self as model, Direction, Ethertype, Id, Remote};
 use serde_json::{Value, json};
 
 use crate::{
@@ -56,10 +56,6 @@ pub fn read(
     let fields = call.fields;
     let direction = read_direction(fields.require("direction")?)?;
     let ethertype = fields.optional("ethertype", read_ethertype)?.unwrap_or_default();
-    if ethertype == Ethertype::Ipv6 {
-        // Hosts would ignore it rightly, but an older API server would show it as IPv4.
-        edit.require_no_upgrade(Format::THIRD, "ethertype IPv6", call.caller)?;
-    }
     let (protocol, spelling) = match fields.given("protocol") {
         Some(field) => read_protocol(field, ethertype)?,
         None => (None, None),
