@@ -7,6 +7,7 @@
 mod former_subnets;
 mod ports;
 mod revisions;
+mod servers;
 
 use meshgate_model::Id;
 
@@ -27,6 +28,7 @@ impl Edit<'_> {
             ports::follow(self, id, old)?;
             lbaas::ports::follow(self, id, old)?;
             former_subnets::follow(self, id, old);
+            servers::follow(self, id, old);
         }
         sharing::settle(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;

@@ -133,8 +133,8 @@ fn add(
     let may_use = |(id, it): &(Id, &Subnet)| {
         *id == first.id || it.rank_for("network:router_gateway").is_some()
     };
-    let public = provider.naming::<Subnet>(network.id).filter(may_use).find_map(|(id, _)| {
-        let subnet = public::drawable(&provider, id)?;
+    let ids = Vec::from_iter(provider.naming::<Subnet>(network.id).filter(may_use).map(|it| it.0));
+    let public = public::drawable(&provider, &ids).into_iter().find_map(|subnet| {
         let address = claim(edit.claims, &subnet, owner)?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;

@@ -1,6 +1,7 @@
 //! Taking an address on an external network, which another tenant owns.
 
 use std::{
+    collections::BTreeSet,
     net::{IpAddr, Ipv4Addr},
     time::Duration,
 };
@@ -15,7 +16,7 @@ use crate::{
     directory,
     http::{Field, Result},
     state::{
-        Access, Key, Network, Pool, PublicAddress, Resource, Subnet,
+        Access, Draw, Key, Network, Pool, PublicAddress, Resource, Subnet,
         numbers::{address_at, number_of},
     },
 };
@@ -40,14 +41,20 @@ pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
     Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
 }
 
-/// The same, for a claim.
-pub fn drawable(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
-    let pools = drawn_from(owner, id).iter().filter_map(Pool::ipv4).collect();
-    Some(PublicSubnet { pools, ..subnet(owner, id)? })
+/// The same for each of these subnets, as a claim tries them: first without any address that is named as a server's.
+pub fn drawable(owner: &Tenant, ids: &[Id]) -> Vec<PublicSubnet> {
+    let mut all = Vec::new();
+    for (draw, &id) in Draw::IN_ORDER.into_iter().flat_map(|it| ids.iter().map(move |id| (it, id)))
+    {
+        let pools = drawn_from(owner, id, draw).iter().filter_map(Pool::ipv4).collect();
+        let next = subnet(owner, id).map(|it| PublicSubnet { pools, ..it });
+        all.extend(next.filter(|it| !all.contains(it)));
+    }
+    all
 }
 
-/// A subnet's pools without the addresses at which its owner tells guests of a server. Those are given only by name.
-fn drawn_from(owner: &Tenant, subnet: Id) -> Vec<Pool> {
+/// A subnet's pools without the addresses at which guests are told of a server. Those are given only by name.
+fn drawn_from(owner: &Tenant, subnet: Id, draw: Draw) -> Vec<Pool> {
     let mut parts = Vec::new();
     for pool in owner.get::<Subnet>(subnet).into_iter().flat_map(|it| &it.pools) {
         let part = |start, end| {
@@ -57,13 +64,15 @@ fn drawn_from(owner: &Tenant, subnet: Id) -> Vec<Pool> {
         let mut from = Some(number_of(pool.start));
         // A random draw from a vast IPv6 pool meets none, and would begin in its first part.
         let is_vast = number_of(pool.end) - number_of(pool.start) > u32::MAX.into();
-        let named = owner.scan(Key::Server(pool.start)..=Key::Server(pool.end));
-        for (key, _) in named.take_while(|_| !is_vast) {
-            if let Key::Server(address) = key {
-                let named = number_of(address);
-                parts.extend(from.zip(named.checked_sub(1)).and_then(|it| part(it.0, it.1)));
-                from = named.checked_add(1);
-            }
+        let keys = draw.keys().iter().filter(|_| !is_vast);
+        let named = keys.flat_map(|key| owner.scan(key(pool.start)..=key(pool.end)));
+        let named = named.filter_map(|(key, _)| match key {
+            Key::Server(address) | Key::AbsentServer(address) => Some(number_of(address)),
+            _ => None,
+        });
+        for named in BTreeSet::from_iter(named) {
+            parts.extend(from.zip(named.checked_sub(1)).and_then(|it| part(it.0, it.1)));
+            from = named.checked_add(1);
         }
         parts.extend(from.and_then(|it| part(it, number_of(pool.end))));
     }
@@ -211,14 +220,18 @@ impl External {
         if wanted.is_some_and(|it| self.owner.ids(Key::Address(subnet, it)).next().is_some()) {
             return Err(self.explain(ClaimError::Taken, wanted));
         }
-        let request = Ipv6Request {
-            subnet: self.owner.object_ref(subnet),
-            pools: &drawn_from(&self.owner, subnet),
-            wanted,
-            holder: edit.object_ref(holder),
-            project: directory::tenant_id(project),
+        let holder = edit.object_ref(holder);
+        let mut claim = |draw| {
+            edit.claims.claim_ipv6(&Ipv6Request {
+                subnet: self.owner.object_ref(subnet),
+                pools: &drawn_from(&self.owner, subnet, draw),
+                wanted,
+                holder,
+                project: directory::tenant_id(project),
+            })
         };
-        edit.claims.claim_ipv6(&request).map_err(|it| self.explain(it, wanted))
+        let address = claim(Draw::Choosy).or_else(|_| claim(Draw::LastResort));
+        address.map_err(|it| self.explain(it, wanted))
     }
 
     fn claim_by(
@@ -319,8 +332,14 @@ impl External {
             if ids.is_empty() {
                 return Err(outside_pools(address.into()));
             }
+            let project = directory::tenant_id(&caller.project);
+            if !caller.is_admin()
+                && self.owner.is_others_server(address.into(), project, Draw::LastResort)
+            {
+                return Err(self.explain(ClaimError::Taken, Some(address.into())));
+            }
         }
-        Ok(ids.into_iter().filter_map(|id| drawable(&self.owner, id)).collect())
+        Ok(drawable(&self.owner, &ids))
     }
 }
 

@@ -10,10 +10,7 @@ use meshgate_model::{self as model, Id, Mac, Object};
 use siphasher::sip::SipHasher13;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Kind, Port, Resource};
-
-/// So many addresses of a port's DHCP options are indexed.
-const MAX_SERVERS: usize = 16;
+use super::{Kind, NamedServer, Port, Resource};
 
 /// A way to find resources. Those that hold a digest can collide, so check what they find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +28,10 @@ pub enum Key {
     Paired(Id, IpAddr),
     /// The routers that have a route by way of this address.
     NextHop(IpAddr),
-    /// The subnets and the owner's ports whose guests are told of a server or a next hop at this address.
+    /// The subnets and the ports whose guests are told of a server or a next hop at this address.
     Server(IpAddr),
+    /// In place of that, the ports of guest projects that have named this address while nobody had it.
+    AbsentServer(IpAddr),
     /// The port with this MAC on this network.
     Mac(Id, Mac),
     /// The interface of this router that has this address.
@@ -276,12 +275,9 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend(object.groups.iter().chain(unenforced).map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
     keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
-    let options = port.dhcp_options.iter().chain(&port.dhcpv6_options);
-    // A guest's do not count. A few of its ports could keep a whole pool from all others.
-    let options = options.filter(|_| object.project() == model::Project::Owner);
-    let items = options.flat_map(|it| it.value.split(','));
-    let servers = items.filter_map(|it| it.trim().trim_matches(['[', ']']).parse().ok());
-    keys.extend(BTreeSet::from_iter(servers.take(MAX_SERVERS).map(Key::Server)));
+    let is_absent = |address| port.others_servers.contains(&NamedServer { address, holder: None });
+    let server_key = |it| if is_absent(it) { Key::AbsentServer(it) } else { Key::Server(it) };
+    keys.extend(port.servers().into_iter().map(server_key));
     for range in object.detail.iter().flat_map(|detail| &detail.ranges) {
         keys.push(nat_ports(range));
         if !keys.contains(&Key::RangeOn(range.router)) {

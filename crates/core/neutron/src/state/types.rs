@@ -301,6 +301,9 @@ pub struct Port {
     /// Its `binding:host_id` while it is unbound, if no host had that name.
     #[schema(65)]
     pub failed_host: String,
+    /// The addresses in a guest project's DHCP options that were not that project's own when it named them.
+    #[schema(66)]
+    pub others_servers: Vec<super::NamedServer>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

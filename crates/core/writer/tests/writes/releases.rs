@@ -255,7 +255,6 @@ fn no_guest_is_given_an_address_that_another_subnet_or_the_owners_dhcp_option_na
     let options = [
         ("admin", elsewhere, "dns-server", "10.0.0.3, 10.0.0.3"),
         ("admin", elsewhere, "classless-static-route", "10.9.0.0/16,10.0.0.4"),
-        ("red", elsewhere, "router", "10.0.0.5"),
     ];
     for (project, network, name, value) in options {
         let port = json!({"project_id": project, "network_id": network,
@@ -265,17 +264,104 @@ fn no_guest_is_given_an_address_that_another_subnet_or_the_owners_dhcp_option_na
     assert_eq!(["green", "admin"].map(|it| vm(rig, it, network).1), ["10.0.0.5", "10.0.0.2"]);
 }
 
+/// Makes a port whose DHCP option has this value.
+fn client(rig: &mut Rig, (project, network): (&str, &str), (name, value): (&str, &str)) -> Value {
+    let version = if value.contains("::") { 6 } else { 4 };
+    let port = json!({"project_id": project, "network_id": network,
+        "extra_dhcp_opts": [{"opt_name": name, "opt_value": value, "ip_version": version}]});
+    let (status, made) = run(rig, post("admin", "port", port));
+    assert_eq!(status, 201, "{made}");
+    made
+}
+
+/// The addresses that a project gets until the network has no more. Its ports are then deleted.
+fn drain(rig: &mut Rig, project: &str, network: &str) -> Vec<Value> {
+    let next = || Some(run(rig, port(project, network, None))).filter(|it| it.0 == 201);
+    let ports = Vec::from_iter(std::iter::from_fn(next).map(|it| it.1));
+    ports.iter().for_each(|it| delete(rig, "port", it));
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    ports.iter().map(|it| it["fixed_ips"][0]["ip_address"].clone()).collect()
+}
+
+fn small(cidr: &str) -> Value {
+    json!({"cidr": cidr, "ip_version": if cidr.contains(':') { 6 } else { 4 }})
+}
+
 #[test]
-fn no_project_is_given_an_address_that_a_guests_dhcp_option_names() {
+fn no_project_is_given_the_address_of_a_server_that_a_guests_dhcp_option_names() {
+    let many = Vec::from_iter((1..=20).map(|it| format!("1.1.1.{it},"))).concat() + "{}";
+    for (cidr, name, form) in [
+        ("10.0.0.0/29", "dns-server", "{}"),
+        ("10.0.0.0/29", "ntp-server", &many),
+        ("10.0.0.0/29", "classless-static-route", "10.9.0.0/16,{}"),
+        ("10.0.0.0/29", "wpad", "http://{}:80/wpad.dat"),
+        ("fd00::/125", "dns-server", "[{}]"),
+        ("fd00::/125", "bootfile-url", "tftp://[{}]/boot"),
+    ] {
+        for (holder, is_next_door) in [("red", false), ("red", true), ("admin", false)] {
+            let rig = &mut start();
+            let (network, _) = &shared(rig, small(cidr));
+            let (elsewhere, _) = &shared(rig, small("10.1.0.0/29"));
+            let (server, address) = vm(rig, holder, network);
+            let option = (name, &*form.replace("{}", address.as_str().unwrap()));
+            let at = ("red", &**if is_next_door { elsewhere } else { network });
+            let first = client(rig, at, option);
+            delete(rig, "port", &server);
+            hear(rig, &BOTH);
+            rig.servers[0] = rig.boot(0);
+            hear(rig, &BOTH);
+            let owner = if holder == "red" { "admin" } else { "blue" };
+            for stranger in ["green", owner] {
+                assert!(!drain(rig, stranger, network).contains(&address), "{form} {stranger}");
+            }
+            assert!(drain(rig, holder, network).contains(&address), "{form}");
+            delete(rig, "port", &first);
+            assert!(drain(rig, "green", network).contains(&address), "{form}");
+        }
+    }
+}
+
+#[test]
+fn a_free_address_that_a_guest_names_is_given_out_last_until_its_server_has_come() {
     let rig = &mut start();
-    let (network, _) = &shared(rig, private());
-    let client = json!({"project_id": "red", "network_id": network,
-        "extra_dhcp_opts": [{"opt_name": "dns-server", "opt_value": "10.0.0.3"}]});
-    assert_eq!(run(rig, post("admin", "port", client)).0, 201);
-    let (_, address) = vm(rig, "green", network);
-    meshgate_testkit::expect_failure("a-guest-projects-name-server-goes-to-another", || {
-        assert_ne!(address, "10.0.0.3")
-    });
+    let (network, _) = &shared(rig, small("10.0.0.0/29"));
+    client(rig, ("red", network), ("dns-server", "10.0.0.3"));
+    assert_eq!(drain(rig, "green", network), ["10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.0.3"]);
+    assert_eq!(drain(rig, "red", network)[0], "10.0.0.3");
+    assert_eq!(drain(rig, "green", network), ["10.0.0.4", "10.0.0.5", "10.0.0.6"]);
+}
+
+#[test]
+fn a_later_client_keeps_a_former_servers_address_too() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, small("10.0.0.0/29"));
+    let (elsewhere, _) = &shared(rig, small("10.1.0.0/29"));
+    let (server, address) = vm(rig, "red", network);
+    let (at, option) = (("red", &**elsewhere), ("dns-server", address.as_str().unwrap()));
+    let first = client(rig, at, option);
+    delete(rig, "port", &server);
+    client(rig, at, option);
+    delete(rig, "port", &first);
+    hear(rig, &BOTH);
+    assert!(!drain(rig, "green", network).contains(&address));
+}
+
+#[test]
+fn no_project_takes_the_public_address_of_a_guests_former_server() {
+    let rig = &mut start();
+    let network = &rig.create("admin", "network", json!({"router:external": true, "shared": true}));
+    let subnet = json!({"network_id": network, "cidr": "198.19.0.0/29", "ip_version": 4});
+    rig.create("admin", "subnet", subnet);
+    let (server, address) = vm(rig, "red", network);
+    client(rig, ("red", network), ("dns-server", address.as_str().unwrap()));
+    delete(rig, "port", &server);
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    let drawn = drain(rig, "green", network);
+    assert!(drawn.len() == 3 && !drawn.contains(&address), "{drawn:?}");
+    let floating = json!({"floating_network_id": network, "floating_ip_address": address});
+    for (project, status) in [("green", 409), ("red", 201)] {
+        assert_eq!(run(rig, post(project, "floatingip", floating.clone())).0, status);
+    }
 }
 
 #[test]

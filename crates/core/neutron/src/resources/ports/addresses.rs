@@ -10,7 +10,7 @@ use crate::{
     http::{Field, Fields, Result},
     resources::subnets::SUBNETS,
     state::{
-        Key, Port, Subnet,
+        Draw, Key, Port, Subnet,
         numbers::{address_at, ip_version, number_of},
     },
 };
@@ -169,12 +169,14 @@ pub fn default_addresses(
     let mut ips = Vec::new();
     for version in [4, 6] {
         if tenant.subnets_of(network, version).any(|(_, it)| !it.object.is_automatic()) {
-            let reserved = tenant.find::<Subnet>(Key::Reserved(network)).filter(|(_, it)| {
-                ip_version(it.object.cidr.addr()) == version && !it.object.is_automatic()
+            let found = Draw::IN_ORDER.into_iter().find_map(|draw| {
+                let reserved = tenant.find::<Subnet>(Key::Reserved(network)).filter(|(_, it)| {
+                    ip_version(it.object.cidr.addr()) == version && !it.object.is_automatic()
+                });
+                (reserved.chain(tenant.find(Key::WithRoom(network, version))))
+                    .filter(|(_, it)| it.rank_for(owner).is_some())
+                    .find_map(|(id, _)| lowest_free(tenant, id, (project, draw), &[]))
             });
-            let found = (reserved.chain(tenant.find(Key::WithRoom(network, version))))
-                .filter(|(_, it)| it.rank_for(owner).is_some())
-                .find_map(|(id, _)| lowest_free(tenant, id, project, &[]));
             if found.is_none()
                 && tenant.subnets_of(network, version).all(|it| it.1.rank_for(owner).is_none())
             {
@@ -214,7 +216,7 @@ pub(super) fn automatic_addresses(
 fn lowest_free(
     edit: &Edit<'_>,
     subnet: Id,
-    project: Project,
+    (project, draw): (Project, Draw),
     taken: &[FixedIp],
 ) -> Option<FixedIp> {
     edit.get::<Subnet>(subnet)?.pools.iter().find_map(|pool| {
@@ -224,7 +226,8 @@ fn lowest_free(
             let free = std::iter::successors(edit.first_free(subnet, start), next);
             free.map_while(ip).take_while(|ip| ip.address <= pool.end)
         };
-        let will_do = |ip: &FixedIp| !taken.contains(ip) && reserved::may_draw(edit, project, *ip);
+        let will_do =
+            |ip: &FixedIp| !taken.contains(ip) && reserved::may_draw(edit, project, *ip, draw);
         let (start, end) = (number_of(pool.start), number_of(pool.end));
         let mut in_order = free_from(start).peekable();
         in_order.by_ref().take(MAX_PASSED_OVER).find(will_do).or_else(|| {
@@ -293,7 +296,8 @@ fn fulfil(tenant: &Edit<'_>, id: Id, port: &Port, wishes: &[Wish]) -> Result<Vec
             return Ok(ip);
         }
         let kept = held.iter().find(|ip| ip.subnet == wish.subnet && !taken.contains(ip)).copied();
-        let ip = kept.or_else(|| lowest_free(tenant, wish.subnet, port.object.project(), &taken));
+        let free = |draw| lowest_free(tenant, wish.subnet, (port.object.project(), draw), &taken);
+        let ip = kept.or_else(|| Draw::IN_ORDER.into_iter().find_map(free));
         taken.extend(ip);
         ip.ok_or_else(|| exhausted(tenant, "for subnet", wish.subnet))
     };

@@ -8,7 +8,7 @@ use crate::{
     Caller, Edit, Error, Reusable, Withheld,
     http::Result,
     resources::public,
-    state::{Key, Network, Port, Subnet},
+    state::{Draw, Key, Network, Port, Subnet},
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
@@ -25,8 +25,8 @@ fn withheld(edit: &Edit<'_>, project: Project, ip: FixedIp) -> Option<Withheld> 
     edit.claims.withheld(what, project.guest().unwrap_or(edit.id()))
 }
 
-/// Whether a route, a pair, a claim, a subnet or the owner's DHCP option names it for another project.
-fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
+/// Whether a route, a pair, a claim, a subnet or a DHCP option names it for another project.
+fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool {
     if project == Project::Owner && edit.guests.is_empty() {
         return false;
     }
@@ -35,18 +35,16 @@ fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
         edit.find::<Port>(Key::InterfaceOn(ip.subnet))
             .any(|(_, it)| it.object.router == Some(router))
     };
-    let is_owners = || {
-        edit.ids(Key::Server(ip.address)).next().is_some()
-            || edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
-    };
     let mut paired = edit.find::<Port>(Key::Paired(subnet.network, ip.address));
-    project != Project::Owner && is_owners() || paired.any(|(_, it)| it.object.project() != project)
+    edit.is_others_server(ip.address, project.guest().unwrap_or(edit.id()), draw)
+        || project != Project::Owner && edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
+        || paired.any(|(_, it)| it.object.project() != project)
 }
 
 /// Whether a port may be given a free address that nobody has asked for. Only an admin or the network's owner
 /// can ask, and may know better than a route or a pair.
-pub(super) fn may_draw(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
-    !is_named(edit, project, ip) && withheld(edit, project, ip).is_none()
+pub(super) fn may_draw(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool {
+    !is_named(edit, project, ip, draw) && withheld(edit, project, ip).is_none()
 }
 
 /// Whether a port of any project may be given this MAC.

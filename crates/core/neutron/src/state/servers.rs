@@ -1,0 +1,82 @@
+//! The servers and next hops that DHCP tells guests of.
+
+use std::{collections::BTreeSet, net::IpAddr};
+
+use ipnet::IpNet;
+use meshgate_model::TenantId;
+use meshgate_schema::Schema;
+
+use super::{Key, Port, Tenant};
+
+/// An address in a port's DHCP options.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct NamedServer {
+    /// As the option has it.
+    #[schema(1)]
+    pub address: IpAddr,
+    /// The tenant of the project that had it when it was named, if any had.
+    #[schema(2)]
+    pub holder: Option<TenantId>,
+}
+
+/// How hard a free address is kept from a project because another names it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Draw {
+    /// Any address that is named is passed over.
+    Choosy,
+    /// The pool has nothing else. Only the addresses of former servers are passed over.
+    LastResort,
+}
+
+impl Draw {
+    pub const IN_ORDER: [Self; 2] = [Self::Choosy, Self::LastResort];
+
+    /// The keys that find those who name an address.
+    pub fn keys(self) -> &'static [fn(IpAddr) -> Key] {
+        match self {
+            Self::Choosy => &[Key::Server, Key::AbsentServer],
+            Self::LastResort => &[Key::Server],
+        }
+    }
+}
+
+impl Port {
+    /// The addresses in its DHCP options, also those within a URL or a path.
+    pub(crate) fn servers(&self) -> BTreeSet<IpAddr> {
+        let options = self.dhcp_options.iter().chain(&self.dhcpv6_options);
+        let items = options.flat_map(|it| it.value.split(',')).map(str::trim);
+        let words = items.filter(|it| it.parse::<IpNet>().is_err()).flat_map(|item| {
+            let ipv4 = item.split(|it: char| !it.is_ascii_digit() && it != '.');
+            ipv4.chain(item.split(['[', ']']))
+        });
+        words.filter_map(|it| it.parse().ok()).collect()
+    }
+
+    /// Who had one of its [`servers`](Self::servers). `own` is its project.
+    pub(crate) fn holder_of_server(&self, address: IpAddr, own: TenantId) -> Option<TenantId> {
+        self.others_servers
+            .iter()
+            .find(|it| it.address == address)
+            .map_or(Some(own), |it| it.holder)
+    }
+}
+
+impl Tenant {
+    /// The tenant of a port's project.
+    pub(crate) fn tenant_of(&self, port: &Port) -> TenantId {
+        port.object.project().guest().unwrap_or(self.id())
+    }
+
+    /// Whether another project's guests are told of a server at this address, which was not `project`'s.
+    pub(crate) fn is_others_server(&self, address: IpAddr, project: TenantId, draw: Draw) -> bool {
+        let mut naming = draw.keys().iter().flat_map(|key| self.ids(key(address)));
+        naming.any(|id| match self.get::<Port>(id) {
+            Some(port) => {
+                let own = self.tenant_of(port);
+                own != project && port.holder_of_server(address, own) != Some(project)
+            }
+            None => self.id() != project,
+        })
+    }
+}
