@@ -120,7 +120,8 @@ reasons! {
     HoldDown = "hold_down",
     /// It would open a connection from a host that its VM has left since.
     StaleBinding = "stale_binding",
-    /// A gateway will not carry it to or from the underlay, the control plane or a special address.
+    /// A gateway will not carry it to or from the underlay, the control plane or a special address, nor to an external
+    /// network that its project may not use.
     Protected = "protected",
     /// The gateway is not enrolled, or cannot prove its config current.
     OutOfService = "out_of_service",

@@ -197,6 +197,7 @@ impl Object {
                 ra_mode: _,
                 is_routed: _,
                 metadata_hop: _,
+                users: _,
                 unknown: _,
             }) => None,
             Self::AddressGroup(AddressGroup { prefixes, unknown: _ }) => {

@@ -173,9 +173,21 @@ pub struct Subnet {
     /// The address of Neutron's metadata port, by which leases from before an import route to that service.
     #[schema(13)]
     pub metadata_hop: Option<IpAddr>,
+    /// Beside `public_pools`, who may use its network. `None` for every project.
+    #[schema(14)]
+    pub users: Option<Users>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+/// The projects that may use an external network. Gateways turn no other's call round to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Users {
+    /// Their tenants, in order.
+    #[schema(1)]
+    pub projects: Vec<crate::TenantId>,
 }
 
 /// The allocation pools of an external subnet.

@@ -7,6 +7,7 @@ use meshgate_model::{Id, TenantId};
 use crate::{
     Caller, Edit, Resource, Role, Tenant,
     http::Result,
+    invariants::external_users,
     ranges,
     resources::{lbaas, rbac, routers::gateway},
     sharing,
@@ -49,6 +50,7 @@ pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
     });
     let routers = tenant.all::<Router>().filter(|(_, it)| has_former_address(it));
     let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0)).chain(routers.map(|it| it.0));
+    let ids = ids.chain(external_users::outdated(tenant));
     ids.chain(balancers.map(|it| it.0)).chain(members.map(|it| it.0)).collect()
 }
 
@@ -82,6 +84,7 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             ranges::match_count(edit, id)?;
         }
         Some(Resource::Log(_)) => edit.remove(id),
+        Some(Resource::Subnet(_) | Resource::SubnetPool(_)) => external_users::mend(edit, id),
         Some(Resource::Network(_)) => {
             rbac::store_policies(edit, id)?;
             // A new revision would make the next import take this for a client's edit.

@@ -45,6 +45,17 @@ impl Gateway {
         self.config.public_blocks()
     }
 
+    /// What the border router is told of. A private range that only some projects may use is not.
+    pub fn announced_prefixes(&self) -> Vec<ipnet::IpNet> {
+        let config = &self.config;
+        let blocks = config.public_blocks().into_iter().filter(|it| !it.is_protected);
+        let mut prefixes = Vec::from_iter(blocks.flat_map(PublicBlock::prefixes));
+        prefixes.retain(|&it| {
+            !(config.protected.is_private(it.addr()) && config.external.is_restricted(it))
+        });
+        prefixes
+    }
+
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
         let mut report = self.stats.report(COUNTERS);

@@ -27,13 +27,18 @@ pub struct PublicBlock {
 impl PublicBlock {
     /// The fewest prefixes that hold exactly its addresses.
     pub fn prefixes(self) -> impl Iterator<Item = IpNet> {
-        let subnets: Option<IpSubnets> = match (self.first, self.last) {
-            (IpAddr::V4(first), IpAddr::V4(last)) => Some(Ipv4Subnets::new(first, last, 0).into()),
-            (IpAddr::V6(first), IpAddr::V6(last)) => Some(Ipv6Subnets::new(first, last, 0).into()),
-            _ => None,
-        };
-        subnets.into_iter().flatten()
+        prefixes_of((self.first, self.last))
     }
+}
+
+/// The fewest prefixes that hold exactly the addresses from the first to the last.
+pub(super) fn prefixes_of(run: (IpAddr, IpAddr)) -> impl Iterator<Item = IpNet> {
+    let subnets: Option<IpSubnets> = match run {
+        (IpAddr::V4(first), IpAddr::V4(last)) => Some(Ipv4Subnets::new(first, last, 0).into()),
+        (IpAddr::V6(first), IpAddr::V6(last)) => Some(Ipv6Subnets::new(first, last, 0).into()),
+        _ => None,
+    };
+    subnets.into_iter().flatten()
 }
 
 #[derive(Default)]

@@ -23,9 +23,12 @@ impl Protected {
 
     /// Whether tenants must not send to an address.
     pub fn is_off_limits(&self, address: IpAddr) -> bool {
-        self.contains(address)
-            || self.own_addresses.contains(&address)
-            || self.private.iter().any(|net| net.contains(&address))
+        self.contains(address) || self.own_addresses.contains(&address) || self.is_private(address)
+    }
+
+    /// Whether an address is in a private range that does not belong to the outside.
+    pub fn is_private(&self, address: IpAddr) -> bool {
+        self.private.iter().any(|net| net.contains(&address))
     }
 
     /// Whether an address is the fleet's own, or is no single machine of the outside.

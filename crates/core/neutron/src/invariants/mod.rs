@@ -4,6 +4,7 @@
 //! for others is worked out here, from what has changed. The pass refuses only what is *newly* wrong, so that
 //! a record which is wrong already can still be edited and deleted.
 
+pub(crate) mod external_users;
 mod former_subnets;
 mod ports;
 mod revisions;
@@ -29,6 +30,7 @@ impl Edit<'_> {
             lbaas::ports::follow(self, id, old)?;
             former_subnets::follow(self, id, old);
             servers::follow(self, id, old);
+            external_users::follow(self, id, old);
         }
         sharing::settle(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;

@@ -111,7 +111,7 @@ fn without_unshown(resource: &Resource) -> Resource {
         Resource::Network(it) => {
             (it.uplink, it.object.is_withheld, it.object.is_in_doubt) = (None, false, false)
         }
-        Resource::Subnet(it) => it.uplink_port = None,
+        Resource::Subnet(it) => (it.uplink_port, it.object.users) = (None, None),
         Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => it.object.floating = None,
         Resource::Member(it) => {

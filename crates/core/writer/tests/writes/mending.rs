@@ -1,9 +1,9 @@
-//! What release 0.3.0 could leave in a store.
+//! What earlier releases could leave in a store.
 
 use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction};
 use meshgate_neutron::{
     Resource, Tenant,
-    state::{Key, Kind, Network, lbaas::Member},
+    state::{Key, Kind, Network, Subnet, lbaas::Member},
 };
 use serde_json::{Value, json};
 
@@ -105,4 +105,81 @@ fn a_router_forgets_the_address_that_an_older_release_has_taken_from_it() {
     damage(&mut rig, "a", vec![(id, Some(stale.into()))]);
     mend(&mut rig);
     assert_eq!(tenant(&mut rig, "a").get(id), Some(sound));
+}
+
+/// What gateways are told of the users of the external subnet or the pool that has this prefix.
+fn users(rig: &mut Rig, prefix: &str) -> Option<Vec<TenantId>> {
+    let (prefix, all) = (prefix.parse::<ipnet::IpNet>().unwrap(), rig.store.snapshot());
+    let records = all.tenants.into_iter().flat_map(|it| it.records);
+    let subnets = records.filter_map(|(_, it)| match it?.object? {
+        meshgate_model::Object::Subnet(subnet) => Some(subnet),
+        _ => None,
+    });
+    let is_it = |it: &meshgate_model::Subnet| {
+        it.public_pools.iter().flat_map(|it| &it.ranges).any(|it| prefix.contains(&it.0))
+    };
+    { subnets }.find(is_it).unwrap().users.map(|it| it.projects)
+}
+
+fn projects(names: &[&str]) -> Option<Vec<TenantId>> {
+    let all = names.iter().map(|it| TenantId::of_project(it));
+    Some(std::collections::BTreeSet::from_iter(all).into_iter().collect())
+}
+
+/// Gives the one policy of a resource to a project, and returns its path.
+fn retarget(rig: &mut Rig, resource: &str, project: &str) -> String {
+    let policies = rig.get("admin", &format!("rbac-policies?object_id={resource}"));
+    let path = format!("rbac-policies/{}", policies[0]["id"].as_str().unwrap());
+    rig.call("admin", "PUT", &path, json!({"rbac_policy": {"target_tenant": project}}));
+    path
+}
+
+#[test]
+fn gateways_are_told_who_may_use_an_external_network_also_after_an_upgrade() {
+    let (rig, _) = &mut shared();
+    let office = &rig.create("admin", "network", json!({"router:external": true}));
+    let subnet = |cidr| json!({"network_id": office, "cidr": cidr, "ip_version": 4});
+    let first = rig.create("admin", "subnet", subnet("172.20.1.0/24"));
+    assert_eq!(users(rig, "172.20.1.0/24"), None);
+    let path = retarget(rig, office, "ledger");
+    rig.create("admin", "subnet", subnet("172.20.2.0/24"));
+    let share = json!({"rbac_policy": {"object_type": "network", "object_id": office,
+        "action": "access_as_shared", "target_tenant": "red"}});
+    let share = rig.call("admin", "POST", "rbac-policies", share);
+    for prefix in ["172.20.1.0/24", "172.20.2.0/24"] {
+        assert_eq!(users(rig, prefix), projects(&["admin", "ledger", "red"]));
+    }
+    let share = format!("rbac-policies/{}", share["id"].as_str().unwrap());
+    rig.call("admin", "DELETE", &share, Value::Null);
+    assert_eq!(users(rig, "172.20.1.0/24"), projects(&["admin", "ledger"]));
+
+    let (id, shown) = (gone(&first).0, rig.get("admin", &format!("subnets/{first}")));
+    let mut old = tenant(rig, "admin").get::<Subnet>(id).unwrap().clone();
+    old.object.users = None;
+    damage(rig, "admin", vec![(id, Some(old.into()))]);
+    mend(rig);
+    assert_eq!(users(rig, "172.20.1.0/24"), projects(&["admin", "ledger"]));
+    assert_eq!(rig.get("admin", &format!("subnets/{first}")), shown);
+
+    rig.call("admin", "PUT", &path, json!({"rbac_policy": {"target_tenant": "*"}}));
+    assert_eq!(users(rig, "172.20.2.0/24"), None);
+}
+
+#[test]
+fn gateways_are_told_who_may_use_an_ipv6_pool_only_if_it_is_private() {
+    let (rig, _) = &mut shared();
+    for (prefix, expected) in
+        [("fd07::/48", projects(&["admin", "ledger"])), ("2001:db8::/48", None)]
+    {
+        let pool = rig.create("admin", "subnetpool", json!({"prefixes": [prefix], "shared": true}));
+        assert_eq!(users(rig, prefix), None);
+        retarget(rig, &pool, "ledger");
+        rig.call(
+            "admin",
+            "PUT",
+            &format!("subnetpools/{pool}"),
+            json!({"subnetpool": {"name": "a"}}),
+        );
+        assert_eq!(users(rig, prefix), expected);
+    }
 }
