@@ -5,7 +5,7 @@
 - **Cause:** only the options of the network's owner kept an address back. When those of every project did, [two ports kept a whole pool from all others](../0.3.0/FA6-dhcp-options-kept-a-pool-from-others.md).
 - **Fix:** every project's options count. A guest project's port notes who had each address when its option named it. An address that somebody had is drawn for no third project while the option lasts. One that nobody had is drawn last, so naming a pool keeps nobody from it.
 - **Relatives, fixed with it:** only the first 16 addresses of a port counted. An address within a URL or a path, as in `wpad` and `bootfile-url`, did not count. On an external network, any member could take such an address by asking for it as a floating IP.
-- **Tests:** `no_project_is_given_the_address_of_a_server_that_a_guests_dhcp_option_names`, and the three after it.
+- **Tests:** `no_project_is_given_an_address_that_a_guests_dhcp_option_names`, and the three after it.
 
 ## The designs that were weighed
 

@@ -288,7 +288,7 @@ fn small(cidr: &str) -> Value {
 }
 
 #[test]
-fn no_project_is_given_the_address_of_a_server_that_a_guests_dhcp_option_names() {
+fn no_project_is_given_an_address_that_a_guests_dhcp_option_names() {
     let many = Vec::from_iter((1..=20).map(|it| format!("1.1.1.{it},"))).concat() + "{}";
     for (cidr, name, form) in [
         ("10.0.0.0/29", "dns-server", "{}"),
