@@ -92,7 +92,6 @@ pub enum Answer {
     Routes(Routes),
     Meters {
         meters: Vec<crate::ledger::Meter>,
-        /// Release 0.3.0 gives none.
         #[serde(default)]
         continuity: Option<crate::ledger::Continuity>,
     },
@@ -102,7 +101,7 @@ pub enum Answer {
     Traffic {
         #[serde(flatten)]
         sum: Traffic,
-        /// What its totals are made of. Release 0.3.0 does not say.
+        /// What its totals are made of.
         #[serde(default)]
         meters: Option<Vec<ListenerMeter>>,
     },

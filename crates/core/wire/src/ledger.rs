@@ -41,7 +41,7 @@ pub struct Meter {
     pub id: u64,
     /// Whose.
     pub port: Uuid,
-    /// The own tenant of that port's project, unless the meter has not counted since release 0.3.0.
+    /// The own tenant of that port's project, unless the meter has not counted since it was kept without one.
     pub payer: Option<u64>,
     /// With whom.
     pub scope: Scope,
@@ -96,7 +96,7 @@ pub struct Usage {
     pub counted_since: String,
     /// The hosts whose counts of this period are not all in. They are added if the host answers again.
     pub silent_hosts: Vec<String>,
-    /// The hosts that did not answer the latest reading of all, whatever the period. Release 0.3.0 does not say.
+    /// The hosts that did not answer the latest reading of all, whatever the period.
     pub unheard_now: Option<Vec<String>>,
     /// Those that concern this period, oldest first.
     #[serde(default)]

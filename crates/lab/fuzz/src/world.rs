@@ -267,7 +267,7 @@ impl World {
             path: 0,
             is_dated: false,
             objection: None,
-            sequence: self.forged,
+            sequence: meshgate_testkit::sequence_at(self.now, self.forged),
             timestamps: Timestamps::from_bits(
                 payload.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes)) * bit(7) as u32,
             ),

@@ -43,6 +43,12 @@ pub fn seal(header: &Header, receiver: HostId, is_outside: bool, payload: &[u8])
     seal_with_salt(header, receiver, (is_outside, 0), payload)
 }
 
+/// The sequence of a sender's packet with this number, if that is sent at `now`. A receiver drops a packet whose
+/// sequence has not kept up with the clock.
+pub fn sequence_at(now: std::time::Duration, number: u64) -> u64 {
+    (now.as_nanos() / 16) as u64 + number
+}
+
 /// A datagram of the same session as `original`.
 pub fn reseal(original: &[u8], header: &Header, receiver: HostId, payload: &[u8]) -> Vec<u8> {
     let sealed = Sealed::parse(original).unwrap();

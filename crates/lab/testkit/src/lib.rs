@@ -39,7 +39,9 @@ pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
 pub use doors::Doors;
 pub use files::{GatewayFiles, HostFiles};
-pub use keys::{answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal};
+pub use keys::{
+    answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal, sequence_at,
+};
 pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, as_ipv6, ethernet_frame, ipv6_for};

@@ -182,7 +182,7 @@ pub struct Args {
     #[arg(value_parser = meshgate_input::value::<IpNet>)]
     pub private_outside: Vec<IpNet>,
 
-    /// Ignored: the API servers time the hold-down. Release 0.2.0's command lines have it
+    /// Ignored: the API servers time the hold-down. Command lines that were written for earlier releases may have it
     #[arg(long, hide = true, value_name = "MS")]
     pub hold_down_ms: Option<u32>,
 

@@ -186,11 +186,6 @@ impl Claim {
         let has_claimed_since = |it: &(Time, Version)| it.1 > version.max(evidence.version);
         let answer = match evidence.held {
             Some(held) => Answer::Holds(held),
-            // Release 0.3.0 gives no flow up, and cannot date one.
-            None if has_it && evidence.nonce == 0 => {
-                self.named.entry(member).or_default();
-                Answer::Unsure
-            }
             None if has_it => Answer::Insists,
             // It may have moved, and neither host has heard of that.
             None if self.named.get(&member).is_some_and(has_claimed_since) => Answer::None,

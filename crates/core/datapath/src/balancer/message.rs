@@ -97,7 +97,7 @@ pub struct AskShare {
     /// First give up what you do not use.
     #[schema(6)]
     pub reclaims: bool,
-    /// The most that the asker will hold. Release 0.3.0 does not say.
+    /// The most that the asker will hold. A question without it gets no answer.
     #[schema(7)]
     pub claim: Option<u32>,
     /// Silent members of which the asker has heard nothing.
@@ -225,7 +225,7 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Whether a "no" that has come with this answers a search, and is sure. That of release 0.3.0 has none.
+    /// Whether a "no" that has come with this answers a search, and is sure. So is one without any.
     pub fn is_final(evidence: Option<&Self>) -> bool {
         evidence.is_none_or(|it| it.is_whole && it.nonce == 0)
     }

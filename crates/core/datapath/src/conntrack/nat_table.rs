@@ -51,7 +51,7 @@ pub struct NatTable {
     pub is_early: bool,
 }
 
-/// In place of a run's id, for a guest that release 0.2.0 has served.
+/// In place of a run's id, for a guest that has run since before its host took reports of runs.
 pub const UNNAMED: u64 = 0;
 
 /// How much of its guest's past a table has. A child inherits it.

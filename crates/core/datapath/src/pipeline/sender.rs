@@ -56,7 +56,6 @@ impl View<'_> {
             return Ok(());
         }
         // Its host lacks only ports, which matter only to a rule with a remote group.
-        // So an older release's unmarked answers pass.
         if lag == Lag::Behind
             && marks.is_none()
             && !self.port.is_stateful()

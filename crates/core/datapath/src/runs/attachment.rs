@@ -88,7 +88,7 @@ impl Attachment {
         }
         self.attached_at = cx.host.now;
         let named = cx.tables().find(|(_, table)| run.is_some_and(|it| it.name.id == table.run));
-        // A process may be named late, or anew. One that release 0.2.0 has served is older than any report.
+        // A process may be named late, or anew. One whose table has no name is older than any report.
         // But a namespace keeps its device through a move, so a table that has been handed over proves nothing.
         let is_same_process = |table: &NatTable| {
             let may_be_renamed = |it: Run| it.start == Start::Unknown && !table.is_frozen;
@@ -156,7 +156,7 @@ impl Attachment {
             table = NatTable::of(Run { start: Start::Booted, ..run });
             table.past.datagrams = Coverage::Presumed;
         }
-        // Release 0.2.0 names no run, so only the bindings can say where such a guest comes from.
+        // Only the bindings can say where a guest comes from whose last run had no name.
         if table.past == Past::default() && cx.ownership().expects_guest {
             table.past.lacks = Some(Parent { child: table.run, ..Parent::default() });
         }

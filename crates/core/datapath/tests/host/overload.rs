@@ -321,36 +321,6 @@ fn hosts_shed_nothing_for_a_gateway_with_one_tenants_backlog_and_one_stall() {
     assert_eq!(shed_for_gateway_with_backlog(&[[2; 50].as_slice(), &[150, 100, 50]].concat()), 0);
 }
 
-/// The rebooted agent has sent one timestamp `since_s` before, which its peer has not had. The peer is of release
-/// 0.2.0, so only the round trip shows a packet's age.
-fn is_old_echo_too_old(since_s: u64) -> bool {
-    use meshgate_model::HostId;
-    use meshgate_wire::tunnel::{Header, Kind, PathSample, Peers};
-
-    let ([a, b], s) = ([HostId(1), HostId(2)], Duration::from_secs);
-    let stamped =
-        |sender, timestamps| Header { kind: Kind::Timestamp, sender, timestamps, ..<_>::default() };
-    let (mut at_a, mut at_b) = (Peers::in_memory(4, 0), Peers::in_memory(4, 0));
-    at_a.measure(&stamped(b, at_b.timestamps(a, s(70))), s(70));
-    at_b.measure(&stamped(a, at_a.timestamps(b, s(70))), s(70));
-    let mut rebooted = Peers::in_memory(4, 0);
-    rebooted.timestamps(b, s(5));
-    let sample = rebooted.measure(&stamped(b, at_b.timestamps(a, s(100))), s(5 + since_s));
-    PathSample { shows_age: true, ..sample }.is_too_old()
-}
-
-#[test]
-fn a_last_release_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
-    assert!(!is_old_echo_too_old(0));
-}
-
-#[test]
-fn a_packet_from_a_last_release_peer_that_has_lost_all_since_a_reboot_is_not_too_old() {
-    meshgate_testkit::expect_failure("packets-dropped-after-a-reboot", || {
-        assert!(!(0..131).any(is_old_echo_too_old));
-    });
-}
-
 /// The client asks again, which begins a new session, and no reply has come before.
 #[test]
 fn a_first_reply_that_is_seconds_late_is_too_old_although_the_request_was_repeated() {

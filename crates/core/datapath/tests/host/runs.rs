@@ -280,7 +280,7 @@ fn a_process_without_a_name_gets_no_table_of_one_that_has_ended_on_its_device() 
     assert!(world.is_dead(&all[0]) && world.connect(vm, SERVER, TCP).is_none());
 }
 
-/// As a namespace does that has been on a host of release 0.2.0, which erases its name.
+/// As a namespace does whose device has lost its alias.
 #[test]
 fn a_guest_that_returns_to_its_device_with_an_unknown_past_gets_no_table_that_was_handed_over() {
     let (mut world, vm, all) = talking();

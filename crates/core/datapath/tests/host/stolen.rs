@@ -61,7 +61,7 @@ fn all_works(world: &mut World, [client, server]: [ObjectRef; 2]) -> bool {
 
 /// Sends a packet under the keys of agent `from`, with a sequence that is higher than any before.
 fn send(world: &mut World, (from, to): (usize, usize), header: Header, payload: &[u8]) {
-    let sequence = 1 << 50 | world.capture.len() as u64;
+    let sequence = 1 << 50 | meshgate_testkit::sequence_at(world.now, world.capture.len() as u64);
     world.forge((from, to), Header { sequence, ..header }, payload);
     world.settle();
 }

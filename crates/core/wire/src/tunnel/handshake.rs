@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, big_endian::U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, big_endian::U64};
 
 use super::sequence::sequence_lead;
 
-/// Its sender's sequences keep up with its clock. Those of release 0.2.0 do not.
+/// Always set. Release 0.4.0 would otherwise not judge the age of its sender's packets by their sequences.
 const HAS_CLOCK: u64 = 1;
 
 /// The store has lately confirmed a revision to its sender.
@@ -30,13 +30,12 @@ pub struct Handshake {
     pub(super) answer: U64,
     /// No other process has taken a packet of this session above it.
     pub(super) floor: U64,
-    /// Zero. Release 0.2.0 names an earlier answer here.
+    /// Zero.
     _resumes: U64,
     /// In place of an answer: the [`token`] of the packet that this challenges.
     pub(super) offer: U64,
-    /// Zero. Release 0.2.0 says here when it started.
+    /// Zero.
     _started_us: U64,
-    /// Release 0.2.0 leaves them out.
     flags: U64,
 }
 
@@ -48,16 +47,14 @@ impl Handshake {
         Self { uptime_us, flags: flags.into(), ..Self::default() }
     }
 
-    /// One that only answers `challenge`, for a sender whose sequences only count.
+    /// One that only answers `challenge`.
     pub fn answering(challenge: &Self, floor: u64) -> Self {
         Self { answer: challenge.challenge, floor: floor.into(), ..Self::default() }
     }
 
     /// `None` if the payload is too short. A later release may add to it.
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        let (mut heard, length) = (Self::new_zeroed(), payload.len().min(size_of::<Self>()));
-        heard.as_mut_bytes()[..length].copy_from_slice(&payload[..length]);
-        (length >= std::mem::offset_of!(Self, flags)).then_some(heard)
+        Self::read_from_prefix(payload).ok().map(|(heard, _)| heard)
     }
 
     /// As it is sent.
@@ -67,10 +64,6 @@ impl Handshake {
 
     pub(super) fn uptime(&self) -> Duration {
         Duration::from_micros(self.uptime_us.get())
-    }
-
-    pub(super) fn has_clock(&self) -> bool {
-        self.flags.get() & HAS_CLOCK != 0
     }
 
     pub(super) fn reads_dates(&self) -> bool {

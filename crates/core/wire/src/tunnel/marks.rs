@@ -153,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_direction_reads_the_bits_that_release_0_2_0_sends() {
+    fn each_direction_keeps_the_meaning_of_its_bits() {
         let (port, outside) = (End { port: Id(7), generation: Generation(1) }, End::OUTSIDE);
         for (kind, source, destination, meanings) in [
             (

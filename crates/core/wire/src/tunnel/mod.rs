@@ -103,7 +103,7 @@ pub const DESTINATION_KEY_AT: [usize; 2] = [WORDS_AT + 4, WORDS_AT + 28];
 /// How many values [`Header::path`] can have.
 pub const PATHS: u8 = 8;
 
-/// Release 0.2.0 reads the path and the "dated" bit as one number, its *lane*, and itself sends this one.
+/// The path and the "dated" bit are one number, the *lane*. This is that of path 0 without a date.
 const FIRST_LANE: u8 = 8;
 const LANE: u8 = 0xf;
 
@@ -131,7 +131,7 @@ pub enum Kind {
     Probe,
     /// "Yes", with the probe's payload. A gateway that is out of service stays silent.
     ProbeReply,
-    /// Release 0.2.0 sends it for a packet from before its window. It is ignored.
+    /// A handshake without a payload. Nobody sends it, and it is ignored.
     Resync,
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
@@ -232,7 +232,7 @@ pub struct Header {
     pub sender: HostId,
     /// The version of the tenant that decided the trip.
     pub version: Version,
-    /// Which of its UDP ports the sender uses. [`Endpoint::seal`] clears it unless the receiver knows of paths.
+    /// Which of its UDP ports the sender uses. [`Endpoint::seal`] clears it unless the receiver has been heard lately.
     pub path: u8,
     /// Its salt is a revision of the store, in the epoch of `version`. [`Endpoint::seal`] sets it.
     pub is_dated: bool,

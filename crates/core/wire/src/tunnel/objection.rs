@@ -1,7 +1,7 @@
 //! A sender's word that its own config would not let a packet in at its port. A receiver with older config obeys it.
 //!
 //! The header is full. So it takes the place of the marks if the packet has none, and else follows the
-//! IP packet as a *trailer* of two bytes. To earlier releases those are an Ethernet frame's padding.
+//! IP packet as a *trailer* of two bytes.
 //! A gateway puts it in the place of the MACs, unless those name a balancer's member.
 
 use std::net::{Ipv4Addr, SocketAddrV4};

@@ -7,7 +7,6 @@ use meshgate_model::{HostId, SplitMix};
 use super::{Header, Kind, Peers, Refusal, Reply, sequence_lead};
 
 mod dates;
-mod last_release;
 mod late;
 mod races;
 mod windows;
@@ -293,20 +292,20 @@ fn pair_among_many() -> (Agent, Agent) {
 }
 
 impl Agent {
-    /// Whether a timestamp that `sender` sends now is too old after `delay`.
-    fn finds_late(&mut self, sender: &mut Self, delay: Duration) -> bool {
+    /// Gets a timestamp that `sender` sends now, after `delay`.
+    fn gets_timestamp(&mut self, sender: &mut Self, delay: Duration) {
         let timestamps = sender.peers.timestamps(self.id, sender.now);
         let header =
             Header { kind: Kind::Timestamp, sender: sender.id, timestamps, ..<_>::default() };
         (self.now, sender.now) = (self.now + delay, sender.now + delay);
-        self.peers.measure(&header, self.now).is_too_old()
+        self.peers.measure(&header, self.now);
     }
 
     /// Each of the two gets a quick timestamp from the other.
     fn compare_clocks(&mut self, other: &mut Self) {
         for _ in 0..2 {
-            self.finds_late(other, Duration::ZERO);
-            other.finds_late(self, Duration::ZERO);
+            self.gets_timestamp(other, Duration::ZERO);
+            other.gets_timestamp(self, Duration::ZERO);
         }
     }
 }
@@ -316,15 +315,15 @@ impl Agent {
 fn among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late() {
     for has_compared in [false, true] {
         let (mut client, mut server) = pair_among_many();
-        server.finds_late(&mut client, Duration::ZERO);
-        client.finds_late(&mut server, Duration::ZERO);
+        server.gets_timestamp(&mut client, Duration::ZERO);
+        client.gets_timestamp(&mut server, Duration::ZERO);
         if has_compared {
             client.compare_clocks(&mut server);
         }
         (client.now, server.now) = (client.now + 5 * SECOND, server.now + 5 * SECOND);
         let packet = server.data(&client);
-        let is_too_old = client.finds_late(&mut server, 10 * SECOND);
-        assert!(is_too_old || !client.takes(&packet, &mut server), "{has_compared}");
+        client.gets_timestamp(&mut server, 10 * SECOND);
+        assert!(!client.takes(&packet, &mut server), "{has_compared}");
     }
 }
 
@@ -337,8 +336,8 @@ fn a_packet_of_a_one_way_stream_is_not_taken_seconds_or_minutes_late() {
             client.compare_clocks(&mut server);
         }
         let packet = server.data(&client);
-        let is_too_old = client.finds_late(&mut server, delay);
-        let is_taken = !is_too_old && client.takes(&packet, &mut server);
+        client.gets_timestamp(&mut server, delay);
+        let is_taken = client.takes(&packet, &mut server);
         assert!(!client.takes(&packet, &mut server), "never twice");
         assert!(!is_taken, "{has_compared}");
     }

@@ -35,7 +35,7 @@ impl Stamp {
         Ethernet::ipv4(Mac([0xff, g, h, x, y, z]), Mac([a, b, c, d, e, f]))
     }
 
-    /// `None` for TCP, and from release 0.2.0.
+    /// `None` for TCP.
     pub fn of(link: Ethernet) -> Option<Self> {
         let (Mac([a, b, c, d, e, f]), Mac([0xff, g, h, x, y, z])) = (link.destination, link.source)
         else {
@@ -52,7 +52,7 @@ pub fn link_with_source(source: SocketAddrV4) -> Ethernet {
     Ethernet::ipv4(Mac([0xfd, 0, 0, 0, 0, 0]), Mac([high, low, a, b, c, d]))
 }
 
-/// Undoes [`link_with_source`]. `None` from releases before 0.4.0.
+/// Undoes [`link_with_source`]. `None` for any other header.
 pub fn source_in(link: Ethernet) -> Option<SocketAddrV4> {
     let [high, low, address @ ..] = link.destination.0;
     let source = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));

@@ -34,8 +34,8 @@ pub(super) struct Slot {
     pub to: Sending,
     pub from: Receiving,
     pub clock: PeerClock,
-    /// Unless it is zero, the peer is of release 0.2.0.
-    pub is_old: u8,
+    /// Zero. Release 0.4.0 would otherwise take the peer for an older one.
+    _unused: u8,
     /// Unless it is zero, the peer has said that it cannot judge a date.
     pub reads_no_dates: u8,
     _spare: [u8; 10],

@@ -86,17 +86,8 @@ pub struct PathSample {
     pub is_recent: bool,
     /// No other packet of that sender's has come in this second.
     pub is_first_this_second: bool,
-    /// Its sender is of release 0.2.0, so only its round trip shows how old it is.
-    pub shows_age: bool,
     /// The packet that was sent before it has not come.
     pub follows_gap: bool,
-}
-
-impl PathSample {
-    /// Whether the packet may have been on the network for seconds.
-    pub fn is_too_old(&self) -> bool {
-        self.shows_age && self.round_trip > Some(MAX_ROUND_TRIP)
-    }
 }
 
 /// What an agent remembers of a peer's clock. All zeros means nothing.
@@ -175,13 +166,7 @@ impl PeerClock {
             self.heard.set(second(came) | if is_kept || is_quick { WAS_QUICK } else { 0 });
         }
         let is_recent = stamps.is_echo_recent;
-        PathSample {
-            round_trip,
-            is_recent,
-            is_first_this_second,
-            shows_age: true,
-            follows_gap: false,
-        }
+        PathSample { round_trip, is_recent, is_first_this_second, follows_gap: false }
     }
 
     /// `None` if the peer has not been heard for so long that its clock is unknown.
@@ -206,6 +191,12 @@ fn second(time: Duration) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl PathSample {
+        fn seems_late(&self) -> bool {
+            self.round_trip > Some(MAX_ROUND_TRIP)
+        }
+    }
 
     /// The round trip that A measures, in ms, when B's clock is `ahead` of its own.
     fn round_trip(start: u64, ahead: u64, [there, held, back]: [u64; 3]) -> Option<u64> {
@@ -239,10 +230,10 @@ mod tests {
         }
         // A's clock stands still for 30 s.
         let refused = at_b.stamp(s(241));
-        assert!(at_a.measure(refused, true, s(211)).is_too_old());
-        assert!(!at_b.measure(at_a.answer(refused, s(211), s(211)), true, s(241)).is_too_old());
-        assert!(!at_a.measure(at_b.stamp(s(241)), true, s(211)).is_too_old());
-        assert!(!at_b.measure(at_a.stamp(s(211)), true, s(241)).is_too_old());
+        assert!(at_a.measure(refused, true, s(211)).seems_late());
+        assert!(!at_b.measure(at_a.answer(refused, s(211), s(211)), true, s(241)).seems_late());
+        assert!(!at_a.measure(at_b.stamp(s(241)), true, s(211)).seems_late());
+        assert!(!at_b.measure(at_a.stamp(s(211)), true, s(241)).seems_late());
     }
 
     #[test]
@@ -250,8 +241,8 @@ mod tests {
         let (mut at_a, mut at_b, s) =
             (PeerClock::default(), PeerClock::default(), Duration::from_secs);
         at_b.measure(at_a.stamp(s(10)), true, s(15));
-        assert!(at_a.measure(at_b.stamp(s(15)), true, s(15)).is_too_old(), "its own reply");
-        assert!(!at_a.measure(at_b.stamp(s(17)), true, s(17)).is_too_old());
+        assert!(at_a.measure(at_b.stamp(s(15)), true, s(15)).seems_late(), "its own reply");
+        assert!(!at_a.measure(at_b.stamp(s(17)), true, s(17)).seems_late());
     }
 
     #[test]

@@ -82,14 +82,7 @@ fn on_operation(
             let ifindex = meshgate_sys::tun::index(name);
             ReportedDevice { name: name.clone(), ifindex, taken: false, opened_as: None }
         });
-        Report {
-            run,
-            start,
-            process,
-            devices: devices.collect(),
-            server: Some(domain.uuid),
-            doubted: false,
-        }
+        Report { run, start, process, devices: devices.collect(), server: Some(domain.uuid) }
     };
     match operation {
         "migrate" | "restore" => {

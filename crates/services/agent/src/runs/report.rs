@@ -27,9 +27,6 @@ pub struct Report {
     /// The `device_id` of the guest's ports, by which a device that is attached later finds the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub server: Option<Uuid>,
-    /// An agent of release 0.2.0 has run since it was written, and may have passed frames without taking it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub doubted: bool,
 }
 
 /// Where a run's memory came from.

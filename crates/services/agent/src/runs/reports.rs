@@ -130,14 +130,6 @@ impl Reports {
         Ok(())
     }
 
-    /// Marks every report as [doubted](Report::doubted), or deletes it.
-    pub fn doubt_all(&mut self) {
-        for (path, Entry { report, .. }) in &mut self.entries {
-            report.doubted = true;
-            let _ = report.write(path).or_else(|_| fs::remove_file(path));
-        }
-    }
-
     /// Notes which runs have ended, and deletes their reports unless a port may still need them.
     pub fn tidy(&mut self) {
         self.entries.retain(|path, entry| {
@@ -194,7 +186,7 @@ impl Reports {
             entry.process.is_none() && entry.report.devices.iter().any(is_it)
         }));
         past.sort_by_key(|(_, entry)| entry.report.process.start);
-        past.into_iter().map(|(path, entry)| entry.take_unseen(path, is_it)).collect()
+        past.into_iter().map(|(path, entry)| entry.take(path, is_it)).collect()
     }
 
     /// Takes the report with this run's id for a device of this name, unless that has been done.
@@ -203,17 +195,11 @@ impl Reports {
         let (path, entry) = self.entries.iter_mut().find(|(_, Entry { report, .. })| {
             report.run.for_datapath().id == id && report.devices.iter().any(is_it)
         })?;
-        Some(entry.take_unseen(path, is_it))
+        Some(entry.take(path, is_it))
     }
 }
 
 impl Entry {
-    /// For a run whose device is not at hand. Only that would show whether release 0.2.0 has served it.
-    fn take_unseen(&mut self, path: &Path, is_it: impl Fn(&ReportedDevice) -> bool) -> Run {
-        let run = self.take(path, is_it);
-        if self.report.doubted { Run { start: Start::Unknown, ..run } } else { run }
-    }
-
     /// Gives the start only the first time, and only once the file says that it has been taken.
     fn take(&mut self, path: &Path, is_it: impl Fn(&ReportedDevice) -> bool) -> Run {
         let device = self.report.devices.iter_mut().find(|device| is_it(device));

@@ -33,8 +33,7 @@ impl Site {
         };
         let (run, process) = (Name::first("a"), Process::with_pid(pid).unwrap());
         let devices = vec![device("tap1", Some(7)), device("tap2", None)];
-        let report =
-            Report { run, start, process, devices, server: Some(Uuid::max()), doubted: false };
+        let report = Report { run, start, process, devices, server: Some(Uuid::max()) };
         report.submit(&self.folder()).unwrap();
         Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }
@@ -154,15 +153,4 @@ fn a_report_that_a_later_host_asks_for_is_taken_once() {
     assert_eq!(reports.take_by_id("tap1", run.name.id), Some(run));
     assert_eq!(reports.take_by_id("tap1", run.name.id), None);
     assert_eq!(take(&mut site.start_agent(), NIC), unknown(run));
-}
-
-#[test]
-fn a_run_that_the_earlier_release_may_have_served_passes_on_no_start() {
-    let site = Site::new();
-    let mut qemu = Command::new("sleep").arg("600").spawn().unwrap();
-    let run = site.report(Origin::Booted, qemu.id());
-    site.start_agent().doubt_all();
-    assert_eq!(site.start_agent().take_by_id("tap1", run.name.id), unknown(run));
-    qemu.kill().and_then(|()| qemu.wait()).unwrap();
-    assert_eq!(site.start_agent().take_past("tap2").pop(), unknown(run));
 }

@@ -158,7 +158,6 @@ pub(super) struct HealthReport {
     /// Since its config was last known to be current.
     #[schema(6)]
     age: Duration,
-    /// Release 0.2.0 sends none.
     #[schema(7)]
     reach: Option<Reach>,
 }

@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 
-use meshgate_model::{Epoch, HostId, HostRef, Revision};
+use meshgate_model::{Epoch, HostId, HostRef};
 use meshgate_schema::Schema;
 
-use super::{HealthReport, Position, panel::Panel, slowness::Load};
+use super::{HealthReport, panel::Panel, slowness::Load};
 
 const ROUND: Duration = Duration::from_millis(100);
 
@@ -40,15 +40,11 @@ pub(in crate::gateway) struct PeerRequest {
 
 /// What a gateway says of itself.
 #[derive(Clone, Copy, Debug, Schema)]
-#[schema(skip_unknown, reserved(7, 8, 9, 10))]
+#[schema(skip_unknown, reserved(2, 3, 7, 8, 9, 10))]
 pub(in crate::gateway) struct PeerReport {
     #[schema(1)]
     pub request: PeerRequest,
-    // Only release 0.2.0 reads these three.
-    #[schema(2)]
-    standing: Standing,
-    #[schema(3)]
-    on_disk: Revision,
+    /// Nobody uses it, but release 0.4.0 refuses a report without it.
     #[schema(4)]
     restore: (Epoch, Standing),
     #[schema(5)]
@@ -60,20 +56,13 @@ pub(in crate::gateway) struct PeerReport {
     pub held_back: Option<(Epoch, u32)>,
 }
 
-/// It keeps a rebooted gateway of release 0.2.0 from serving on older config, and vouches for none.
 #[derive(Clone, Copy, Debug, Default, Schema)]
-#[schema(skip_unknown, reserved(1))]
-struct Standing {
-    #[schema(2)]
-    position: Position,
-}
+#[schema(skip_unknown, reserved(1, 2))]
+struct Standing {}
 
 impl PeerReport {
-    pub fn new(request: PeerRequest, health: HealthReport, load: Load, position: Position) -> Self {
-        // This gateway never serves from its disk, so no release of an address need wait for that.
-        let on_disk = Revision(u64::MAX);
-        let (standing, restore) = (Standing { position }, Default::default());
-        Self { request, health, load, standing, on_disk, restore, held_back: None }
+    pub fn new(request: PeerRequest, health: HealthReport, load: Load) -> Self {
+        Self { request, health, load, restore: Default::default(), held_back: None }
     }
 }
 
@@ -209,6 +198,7 @@ impl Peering {
 mod tests {
     use super::*;
     use crate::gateway::health::Health;
+    use crate::gateway::position::Position;
 
     #[test]
     fn a_report_counts_only_if_this_process_has_lately_asked_for_it() {
@@ -222,7 +212,7 @@ mod tests {
             let (request, position) =
                 (PeerRequest { nonce, sent: asked, number: 0 }, Position::default());
             let health = Health::default().report(true, position, Default::default(), asked);
-            let report = PeerReport::new(request, health, Load::default(), position);
+            let report = PeerReport::new(request, health, Load::default());
             let mut peering = Peering::new(1);
             assert_eq!(peering.take_report(HostId(7), report, now), counts, "{nonce} {now:?}");
             assert_eq!(peering.reports(now).count(), usize::from(counts), "{nonce} {now:?}");

@@ -164,8 +164,7 @@ impl Gateway {
             }
             PeeringMessage::Request(request) => {
                 let load = self.slowness.load(self.invites_traffic(now));
-                let mut report =
-                    PeerReport::new(request, self.health_report(now), load, self.config.position);
+                let mut report = PeerReport::new(request, self.health_report(now), load);
                 report.held_back = self.hold_down.held_back();
                 self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
             }

@@ -14,7 +14,7 @@ impl Bench {
             destination: End { port: LOW.id, generation: Generation::NONE },
             sender: host.id,
             version: self.version,
-            sequence: self.sequence,
+            sequence: meshgate_testkit::sequence_at(self.now, self.sequence),
             ..Header::default()
         };
         let payload = Message::Query(Query {

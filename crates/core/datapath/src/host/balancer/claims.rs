@@ -151,7 +151,7 @@ impl HostView<'_> {
         is_valid.then_some(age)
     }
 
-    /// How long ago a flow's last lease began. One of release 0.3.0 has had none, so its last packet counts.
+    /// How long ago a flow's last lease began. If it has had none, its last packet counts.
     pub(super) fn age_of_hold(&self, flow: &Flow) -> Millis {
         flow.age_of_lease(self.uptime()).unwrap_or(self.now.since(flow.seen))
     }
@@ -230,7 +230,7 @@ impl Executor {
         }
     }
 
-    /// Takes an answer about that member. One of release 0.3.0 has no evidence, and is all that its host can say.
+    /// Takes an answer about that member. One without evidence is all that its host can say.
     pub(super) fn hear_evidence(
         &mut self,
         (from, (tenant, tuple, member)): (HostId, Key),

@@ -571,14 +571,7 @@ impl Executor {
         // One that asks about itself does not know yet what it holds.
         let is_about_itself = question.unknown.first() == Some(&question.from);
         let since = if is_about_itself { Time::ZERO } else { self.now.saturating_sub(ASK_GAP) };
-        // Release 0.3.0 does not say what it claims, but takes no more than its limit. It does answer a count.
-        let claim = question.claim.unwrap_or_else(|| {
-            share.has_counted = false;
-            uncounted.insert(holder);
-            self.monitors.retry_at(tenant, self.now + ASK_GAP);
-            let limit = service.listener.connection_limit.filter(|_| version == config.version);
-            limit.unwrap_or(u32::MAX).max(share.bounds.of(question.from).unwrap_or(0))
-        });
+        let claim = question.claim?;
         if !is_about_itself || is_stranger || share.bounds.of(question.from).is_some() {
             share.bounds.hear(question.from, claim, since, self.now);
         }

@@ -49,7 +49,7 @@ impl Returns {
                     member.serves_since,
                     balancers.pool(member.pool).and_then(|it| it.monitor()).is_some(),
                 );
-                // Its date hides nothing, unless a monitor may have had it out or release 0.3.0 has made it.
+                // Its date hides nothing, unless a monitor may have had it out or it is older than dates.
                 let is_exact =
                     dated > Version::ZERO && !is_monitored && member.is_healthy.is_none();
                 let has_changed = serves.is_none() || last.is_some_and(|it| it.serves != serves);

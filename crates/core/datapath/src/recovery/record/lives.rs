@@ -8,7 +8,7 @@ const BITS_PER_LIFE: u32 = 6;
 /// A Bloom filter. To report a flow to the wrong life may cost a dispute, but to omit one would be a wrong answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lives {
-    /// Inverted, so that zero is anybody's: release 0.2.0 names no life.
+    /// Inverted, so that zero is anybody's.
     pub unused_bits: u64,
 }
 

@@ -29,9 +29,6 @@ use crate::tunnel::{
 /// A peer whose packets seem late is challenged this often.
 const DOUBT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Release 0.2.0 takes another challenge for another process. So one that it may get is repeated for this long.
-const CHALLENGE_LIFE: Duration = Duration::from_secs(1);
-
 type Packet<'a> = (&'a Header, u32);
 
 impl Peers {
@@ -47,7 +44,6 @@ impl Peers {
         let (slot, process) = self.slot(header.sender, now)?;
         let asked_at = process.asked_at(slot, header, heard, steps(now));
         if asked_at.is_some() || !slot.from.is_old(header.sequence) {
-            slot.is_old = (!heard.has_clock()).into();
             slot.reads_no_dates = (!heard.reads_dates()).into();
         }
         if let Some(asked_at) = asked_at {
@@ -82,7 +78,7 @@ impl Process {
         }
         self.open(slot, packet, Self::no_floor(slot, sequence));
         slot.from.lag.set(steps(came).wrapping_sub(sequence));
-        (slot.is_old, slot.reads_no_dates) = (0, 0);
+        slot.reads_no_dates = 0;
         true
     }
 
@@ -109,8 +105,6 @@ impl Process {
         let since_start = reckon_back(header.sequence, asked_at.saturating_sub(self.start));
         if is_after(self.dates.first) {
             Some(Self::no_floor(slot, header.sequence))
-        } else if slot.is_old != 0 {
-            None
         } else if slot.from.id == session_id(header, salt) {
             Some(later(since_start, self.start.wrapping_sub(slot.from.lag.get())))
         } else {
@@ -157,8 +151,8 @@ impl Process {
     ) -> Handshake {
         let mut said = self.handshake(slot, now);
         said.offer.set(token(salt, header.sequence));
-        said.floor.set(slot.to.answer(session_id(header, salt), false));
-        Self::ask(slot, header, &mut said, steps(now));
+        said.floor.set(slot.to.answer(session_id(header, salt)));
+        Self::ask(slot, &mut said, steps(now));
         said
     }
 
@@ -186,11 +180,10 @@ impl Process {
             slot.to.skip_to(heard.highest.get());
         }
         let mut said = self.handshake(slot, now);
-        let none_read_date = slot.to.is_younger_than_old_table(heard, header.sequence, steps(now));
-        said.floor.set(slot.to.answer(session_id(header, salt), none_read_date));
+        said.floor.set(slot.to.answer(session_id(header, salt)));
         said.answer = heard.challenge;
         if heard.answer == 0 && !self.has_open(slot, header, salt) {
-            Self::ask(slot, header, &mut said, steps(now));
+            Self::ask(slot, &mut said, steps(now));
         }
         said
     }
@@ -201,18 +194,9 @@ impl Process {
         Handshake::new(now.saturating_sub(self.born), self.dates.recent_after(now).is_some())
     }
 
-    fn ask(
-        Slot { to, from, is_old, .. }: &mut Slot,
-        header: &Header,
-        said: &mut Handshake,
-        now: u64,
-    ) {
-        let may_be_old = !header.is_dated && (from.id == 0 || *is_old != 0);
-        let last = from.asked_at.get().checked_sub(1);
-        let last = last.filter(|&it| may_be_old && it <= now && !leads_by(now, it, CHALLENGE_LIFE));
-        let asked_at = last.unwrap_or(now);
-        from.asked_at.set(asked_at + 1);
-        said.challenge.set(token(to.salt.get(), to.clock(asked_at)));
+    fn ask(Slot { to, from, .. }: &mut Slot, said: &mut Handshake, now: u64) {
+        from.asked_at.set(now + 1);
+        said.challenge.set(token(to.salt.get(), to.clock(now)));
         said.highest.set(from.highest().unwrap_or(0));
     }
 }

@@ -74,6 +74,5 @@ fn a_packet_from_a_peer_that_has_lost_all_since_a_reboot_is_not_too_old() {
         (rebooted.now, peer.now) = (rebooted.now + since_s * SECOND, 250 * SECOND);
         let packet = peer.data(&rebooted);
         assert!(rebooted.takes(&packet, &mut peer), "{since_s}");
-        assert!(!rebooted.peers.measure(&packet.header, rebooted.now).is_too_old(), "{since_s}");
     }
 }

@@ -4,8 +4,6 @@
 //! device does, and goes with it to another host. A device without one proves no boot, because a running
 //! namespace may be given a new device.
 
-use std::num::NonZeroU32;
-
 use meshgate_model::{Run, Start};
 
 use crate::runs::Name;
@@ -25,11 +23,6 @@ pub(super) fn run_of(alias: &str, host: &str) -> (Run, String) {
         None => (Name::after(None, host), Start::Unreported),
     };
     (Run { name: name.for_datapath(), start }, format!("{RUN}{name}"))
-}
-
-/// Whether an agent of release 0.2.0, which takes no reports, has served this opening of a device.
-pub(super) fn is_served_by_earlier_release(alias: &str, device: NonZeroU32) -> bool {
-    alias == format!("{OURS} guest {device} has arrived")
 }
 
 #[cfg(test)]

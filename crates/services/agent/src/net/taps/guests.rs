@@ -3,7 +3,7 @@
 use std::{io, mem, num::NonZeroU32, sync::Arc, time::Duration};
 
 use meshgate_datapath::Guest;
-use meshgate_model::{ObjectRef, Run, RunName, Start};
+use meshgate_model::{ObjectRef, Run, RunName};
 use uuid::Uuid;
 
 use super::{Names, Taps, search::Peer};
@@ -62,11 +62,6 @@ impl Taps {
             changes.extend(guest.map(|guest| (device.port, GuestChange::Attached(guest))));
         }
         changes
-    }
-
-    /// See [`Reports::doubt_all`].
-    pub fn doubt_reports(&mut self) {
-        self.reports.doubt_all();
     }
 
     /// See [`Sink::take_report`](meshgate_datapath::Sink::take_report).
@@ -133,14 +128,13 @@ impl Attached {
         }
         let nic = Nic { name: &names.of(self.port), ifindex: self.ifindex, id: self.id, server };
         let run = match (reports.take(nic, self.told.flatten()), self.peer) {
-            (Some((run, process)), peer) => {
+            (Some((run, process)), _) => {
                 Arc::make_mut(&mut self.file).hypervisor = Some(process);
-                let was_served = peer == Peer::Hypervisor { was_served: true };
-                Some(if was_served { Run { start: Start::Unknown, ..run } } else { run })
+                Some(run)
             }
             (None, _) if self.told.is_some() => return None,
             (None, Peer::Namespace(run)) => run,
-            (None, Peer::Hypervisor { .. }) => None,
+            (None, Peer::Hypervisor) => None,
         };
         self.told = Some(run.map(|run| run.name));
         Some(Guest { device: self.id, run, server: run.and_then(|it| reports.server_of(it.name)) })

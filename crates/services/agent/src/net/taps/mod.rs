@@ -189,7 +189,7 @@ impl Taps {
             if !carrier
                 && let Some(&number) = self.numbers.get(&state.port)
                 && let Some(device) = self.devices.get(&number)
-                && matches!(device.peer, Peer::Hypervisor { .. })
+                && device.peer == Peer::Hypervisor
                 && device.file.hypervisor.is_none()
             {
                 self.finder.ask(Job::Identify(number, ifindex));

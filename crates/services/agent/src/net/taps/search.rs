@@ -56,10 +56,7 @@ pub(super) struct Found {
 pub(super) enum Peer {
     /// With its run, unless the device refused the alias.
     Namespace(Option<Run>),
-    Hypervisor {
-        /// An agent may have passed its frames without taking its report.
-        was_served: bool,
-    },
+    Hypervisor,
 }
 
 /// Why each device could not be attached, and when that was last tried.
@@ -150,9 +147,7 @@ impl Search {
             let peer = if side == TapSide::File || link.is_veth {
                 Peer::Namespace(self.name_run(kernel, &link))
             } else {
-                Peer::Hypervisor {
-                    was_served: alias::is_served_by_earlier_release(&link.alias, id),
-                }
+                Peer::Hypervisor
             };
             let mut file = net::Device::new(file, Framing::Ethernet);
             file.offers_ufo = !link.is_veth;

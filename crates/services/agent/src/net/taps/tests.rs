@@ -112,8 +112,7 @@ impl Site {
             opened_as: None,
         }];
         let process = Process::with_pid(hypervisor.0.id()).unwrap();
-        let report =
-            Report { run: Name::first("a"), start, process, devices, server: None, doubted: false };
+        let report = Report { run: Name::first("a"), start, process, devices, server: None };
         report.submit(self.runs.path()).unwrap();
         Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }
@@ -217,27 +216,6 @@ fn runs_that_came_and_went_while_the_agent_was_down_are_told_in_order() {
     site.restart();
     let (changes, guest) = site.next_guest();
     assert_eq!((changes, guest.run), (past.to_vec(), Some(run)));
-}
-
-#[test]
-fn a_boot_that_the_earlier_release_has_served_counts_as_unknown() {
-    let Some(mut site) = Site::with_tap("upgrade") else { return };
-    let qemu = site.start_hypervisor();
-    let device = site.next_guest().1.device;
-    let run = site.report(&qemu, Origin::Booted);
-    let alias = format!("meshgate: guest {device} has arrived");
-    assert!(
-        Command::new("ip")
-            .args(["link", "set", &site.name, "alias", &alias])
-            .status()
-            .unwrap()
-            .success()
-    );
-    site.restart();
-    assert_eq!(
-        site.next_guest().1,
-        Guest { device, run: Some(Run { start: Start::Unknown, ..run }), server: None }
-    );
 }
 
 #[test]

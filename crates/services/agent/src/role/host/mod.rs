@@ -59,7 +59,7 @@ struct Outputs<'a> {
 
 impl HostShell {
     pub fn open(args: &Args, folders: &Folders, workers: &[Registry]) -> anyhow::Result<Self> {
-        let mut vms = Vms::open(args, folders, workers)?;
+        let vms = Vms::open(args, folders, workers)?;
         let (name, resolvers) = (args.name.clone(), args.dns_servers.clone());
         let settings = Settings {
             name,
@@ -73,10 +73,6 @@ impl HostShell {
             dns_domain: args.dns_domain.clone(),
         };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
-        // Before the datapath converts the memory, so that a kill in between loses nothing.
-        if memory.is_of_release_0_2() {
-            vms.taps.iter_mut().for_each(Taps::doubt_reports);
-        }
         let host = Host::new(settings, memory, folders.peers()?, clock::now())
             .with_claims(folders.claims()?)
             .with_bounds(folders.bounds()?)
