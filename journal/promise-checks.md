@@ -740,7 +740,7 @@ All ran on one busy machine of 32 cores. Its load average was about 80 for the f
 | `make contract`, seeds 7301 to 7303, with the upgrade from 0.2.0 | `68a820b1` | **All three seeds failed.** Of 501 episodes, with 5,334 faults and 13.9 million packets, 405 passed and [19 broke a row](#what-the-three-seeds-broke). 77 were incomplete, nearly all for lack of CPU. Leaks of IPv6, shared networks, balancers, metadata and DNS were not judged in those. 16 of the 177 rows were not checked. Both episodes of features together without random faults passed with each seed. |
 | `make explore`, all kinds, from seed 9,000,000 | `68a820b1` | Of 108,550 new seeds, **2 gave a wrong answer,** and none a late change. Both are UDP that changed members, and `fe9fce96` mends one. **3 lost a connection** or a first try, and 5 more did in a restore. |
 | The same, from seed 9,100,000 | `fe9fce96` | Of 97,500 new seeds, **1 gave a wrong answer,** and none a late change. **7 lost a connection** or a first try, and 6 more did in a restore. Both sweeps together lost 0.5 in 10,000 outside a restore, and the goal is under 1. The checks have [excuses](../crates/lab/sim/README.md#what-is-not-a-wrong-answer), and [the journal](load-balancers.md#what-larger-sweeps-found) has rates without some of them. |
-| `make upgrade`, from 0.2.0 and back | `68a820b1` | With seed 1, its 6 episodes had 142 faults and 126 moves, and broke nothing. With seeds 2 to 7, `rolling_upgrade` kept every connection in the upgrade. **Two of its six rollbacks broke row 65:** each lost one TCP connection, of [a guest with a move under way](../docs/known-issues.md#move-just-after-a-rollback). |
+| `make upgrade`, from 0.2.0 and back | `68a820b1` | With seed 1, its 6 episodes had 142 faults and 126 moves, and broke nothing. With seeds 2 to 7, `rolling_upgrade` kept every connection in the upgrade. **Two of its six rollbacks broke row 65:** each lost one TCP connection, of a guest with a move under way. |
 | `make linearizability`, seeds 1 to 3 | `68a820b1` | All 29,467 operations are linearizable, with three and five store members. |
 | `make model` | | [Its page](../crates/lab/modelcheck/README.md#what-is-checked) has the searches. None finds anything wrong, but six of them leave out [a known bug](../docs/known-issues.md#a-second-port-beside-a-lagging-gateway). |
 
@@ -750,7 +750,7 @@ All ran on one busy machine of 32 cores. Its load average was about 80 for the f
 |---|---|---|---|---|
 | `features_in_a_storm` | 2 | 17, 21, 171, 210 | One balanced UDP flow stayed silent after a gateway's restart. | The history fits [a bug of 0.3.0](bugs/0.3.0/K33-two-members-list-a-flow.md). |
 | `removals` | 1 | 12, 71 | A connection's replies passed after its route was removed. | Fixed in 0.4.0. |
-| `rolling_upgrade` | 1 | 65 | A rollback lost one TCP connection. | [A known bug.](../docs/known-issues.md#move-just-after-a-rollback) |
+| `rolling_upgrade` | 1 | 65 | A rollback lost one TCP connection. | A known bug. |
 | `balancer_monitors_and_limits` | 1 | 174 | Listeners took 28 connections where their limits allow 24. | One member's host started 0.3 s after the other's. Fixed in 0.4.0. |
 | `gateways_lose_links`, `nat_at_boot`, `rollbacks`, `two_dead_members` | 7 | 54, 56, 61, 79 to 81, 90 | Traffic or writes resumed up to 0.5 s late. | Probably the load. Two failed again when repeated, and each passed once the load had fallen. |
 | `full_size_store`, `paired_faults` | 5 | 4, 16, 25, 92 | Nothing: the records show false alarms. | The checks were wrong, and are mended. |
