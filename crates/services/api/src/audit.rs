@@ -8,7 +8,10 @@ use std::{
     net::IpAddr,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::mpsc::{Receiver, SyncSender, sync_channel},
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
     time::{Duration, Instant},
 };
 
@@ -25,7 +28,7 @@ use serde_json::Value;
 use tokio::sync::oneshot;
 use uuid::Uuid;
 
-use crate::{identity::Principal, metrics::Metrics};
+use crate::{identity::Principal, metrics::Metrics, request_id::Receipt};
 
 /// Several seconds of the most writes that a server can take.
 const MAX_QUEUED_ENTRIES: usize = 1 << 16;
@@ -74,6 +77,15 @@ pub struct Entry {
     created_in_bulk: Vec<Uuid>,
     #[serde(skip_serializing_if = "Option::is_none")]
     query: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    global_request_id: Option<String>,
+    /// From the request's arrival until it was logged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    duration_ms: Option<f64>,
+    #[serde(skip)]
+    receipt: Option<Arc<Receipt>>,
     /// It is a wrong password for a user who exists.
     #[serde(skip)]
     is_guess: bool,
@@ -81,6 +93,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(event: Event, source: IpAddr, request: &Parts) -> Self {
+        let receipt = Receipt::of(request);
         Self {
             time: Timestamp::now(),
             event,
@@ -94,6 +107,10 @@ impl Entry {
             created: None,
             created_in_bulk: Vec::new(),
             query: None,
+            request_id: receipt.map(|it| it.id.clone()),
+            global_request_id: receipt.and_then(|it| it.global_id.clone()),
+            duration_ms: None,
+            receipt: receipt.cloned(),
             is_guess: false,
         }
     }
@@ -200,6 +217,8 @@ impl Audit {
     pub fn log(&self, mut entry: Entry) {
         let now = self.started.elapsed();
         let kind = usize::from(entry.is_guess);
+        let took = entry.receipt.take().map(|receipt| receipt.stopwatch.elapsed());
+        entry.duration_ms = took.map(|took| took.as_micros() as f64 / 1e3);
         entry.path.truncate(if entry.is_refusal() { MAX_TEXT_CHARS } else { MAX_PATH_CHARS });
         if entry.is_refusal()
             && !self.refusals.lock()[kind].take(1, REFUSALS_PER_SECOND, REFUSALS_BURST, now)

@@ -21,7 +21,9 @@ mod metadata;
 mod metrics;
 mod note;
 mod nova;
+mod phases;
 mod relays;
+mod request_id;
 mod toml_file;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};

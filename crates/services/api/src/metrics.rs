@@ -15,6 +15,8 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
+use crate::phases::Phases;
+
 type Label<T> = [(&'static str, T); 1];
 
 /// How many of the agents that hold up a rotation are named.
@@ -25,6 +27,7 @@ pub struct Metrics {
     pub responses: Family<Label<u16>, Counter>,
     pub writes: Family<Label<&'static str>, Counter>,
     pub write_seconds: Histogram,
+    pub phases: Phases,
     pub writes_queued: Gauge,
     pub transactions: Family<Label<&'static str>, Counter>,
     pub transaction_seconds: Histogram,
@@ -66,6 +69,7 @@ impl Metrics {
             ),
             writes_queued: add(r, "writes_queued", "Writes that wait for the store, moves apart"),
             write_seconds: timer(r, "write_seconds", "From a write's arrival to its answer"),
+            phases: Phases::register(r),
             transactions: add(r, "transactions", "Transactions sent to the store, by outcome"),
             transaction_seconds: timer(r, "transaction_seconds", "How long the store took"),
             turns_asked: add(r, "turns_asked", "Tickets taken for a tenant that others write too"),

@@ -8,10 +8,12 @@ mod client;
 mod fleet;
 mod message;
 mod ports;
+mod timing;
 mod transport;
 
 pub use client::Client;
 pub use message::{Error, Outcome, Reply, Request, Stamp};
 pub use ports::{FixedIp, Port};
 pub use reqwest::{Method, StatusCode};
+pub use timing::ServerTiming;
 pub use transport::Transport;

@@ -76,6 +76,8 @@ pub struct Reply {
     pub stamp: Option<Stamp>,
     /// Whether it repeats an earlier answer. Its resources are then shown as they are now.
     pub replayed: bool,
+    /// Where its time went in the server.
+    pub timing: Option<crate::ServerTiming>,
     /// The body, unparsed.
     pub body: Bytes,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use reqwest::{Client, RequestBuilder, StatusCode, redirect, retry};
 use rustls::ClientConfig;
 
-use crate::{Outcome, Reply, Request, Stamp, message::CANNOT_CONNECT};
+use crate::{Outcome, Reply, Request, ServerTiming, Stamp, message::CANNOT_CONNECT};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -59,8 +59,9 @@ async fn exchange(url: &str, request: RequestBuilder) -> Outcome {
     };
     let (status, stamp) = (response.status(), Stamp::from_headers(response.headers()));
     let replayed = response.headers().contains_key("idempotent-replayed");
+    let timing = ServerTiming::from_headers(response.headers());
     match response.bytes().await {
-        Ok(body) => classify(Reply { status, stamp, replayed, body }),
+        Ok(body) => classify(Reply { status, stamp, replayed, timing, body }),
         Err(error) => Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
     }
 }
@@ -90,7 +91,13 @@ fn classify(reply: Reply) -> Outcome {
 }
 
 fn unsent(status: StatusCode, reason: String) -> Outcome {
-    Outcome::Refused(Reply { status, stamp: None, replayed: false, body: reason.into() })
+    Outcome::Refused(Reply {
+        status,
+        stamp: None,
+        replayed: false,
+        timing: None,
+        body: reason.into(),
+    })
 }
 
 fn root_cause(mut error: &dyn std::error::Error) -> String {

@@ -4,6 +4,7 @@
 //! its feed to one thread, which owns the fan-out and every open stream. Another shakes hands with new
 //! ones. So a relay fans out on one core, and a fleet gets more by running more relays.
 
+mod commit_times;
 mod handshakes;
 mod metrics;
 mod probes;
@@ -42,6 +43,9 @@ pub struct Args {
     /// A folder with ca.pem, cert.pem and key.pem from the fleet's authority
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
+    /// Note here when each commit came, and when it had been passed on
+    #[arg(long, help_heading = "Testing", value_name = "FILE")]
+    pub commit_log: Option<PathBuf>,
     /// Where to serve metrics.
     #[command(flatten)]
     pub metrics: MetricsArgs,
@@ -54,7 +58,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut registry, health) = (registry("relay"), Health::default());
     meshgate_telemetry::register_certificate(&mut registry, move || credentials.expires_at());
     health.set_waiting("loading the store");
-    let metrics = Metrics::register(&mut registry, health.clone());
+    let mut metrics = Metrics::register(&mut registry, health.clone());
+    if let Some(path) = &args.commit_log {
+        metrics.commits.log_to(path)?;
+    }
     let (to_server, feed) = mpsc::channel(FEED_QUEUE_ITEMS);
     let (arrived, arrivals) = std::sync::mpsc::sync_channel(ARRIVALS_QUEUE_ITEMS);
     let cannot_listen = || format!("cannot listen on {}; choose another --listen", args.listen);

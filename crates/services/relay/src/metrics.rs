@@ -7,6 +7,8 @@ use meshgate_telemetry::prometheus_client::registry::Registry;
 use meshgate_telemetry::{Health, Seconds};
 use meshgate_wire::stream::HostLag;
 
+use crate::commit_times::CommitTimes;
+
 #[derive(Debug, Default)]
 pub(crate) struct Metrics {
     pub changes: Counter,
@@ -19,6 +21,7 @@ pub(crate) struct Metrics {
     pub bad_streams: Counter,
     pub starved: Gauge,
     pub lacks_api: Gauge,
+    pub commits: CommitTimes,
     agents: Gauge,
     lag: Seconds,
     stale: Seconds,
@@ -63,6 +66,7 @@ impl Metrics {
         ] {
             registry.register(name, help, gauge.clone());
         }
+        metrics.commits.register(registry);
         metrics
     }
 

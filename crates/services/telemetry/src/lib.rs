@@ -8,6 +8,12 @@ pub use endpoint::{Health, MetricsArgs, Seconds, register_certificate, registry}
 pub use lobby::{MAX_STRANGERS, accept_strangers};
 pub use logging::{LogFormat, end_logging, init_logging};
 pub use prometheus_client;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+/// For one step of a change, in seconds: from 125 µs to 8 s.
+pub fn phase_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_125, 2.0, 17))
+}
 
 /// Like `println!`, for a command's word on what it has done. A failure to write that does not undo it,
 /// so it must not end the command or change its exit code.

@@ -112,6 +112,7 @@ impl Engine {
         };
         self.metrics.transactions.get_or_create(&[("outcome", name)]).inc();
         self.metrics.transaction_seconds.observe((self.now() - sent).as_secs_f64());
+        self.metrics.phases.note_transaction(&outcome, self.now() - sent);
         outcome
     }
 }

@@ -15,10 +15,16 @@ use crate::{
     audit::{Entry, Event},
     engine::Effort,
     identity::{Attempt, Credentials, Principal, User},
+    phases::Phase,
+    request_id::Receipt,
 };
 
 pub(super) fn connection_of(parts: &Parts) -> Option<&Arc<Connection>> {
     parts.extensions.get()
+}
+
+pub(super) fn end_phase(parts: &Parts, phase: Phase) {
+    Receipt::of(parts).inspect(|receipt| receipt.stopwatch.end(phase));
 }
 
 /// The other end of the request's connection.
@@ -140,9 +146,14 @@ impl Server {
             }
             _ => {}
         }
+        end_phase(parts, Phase::Receive);
+        let receipt = Receipt::of(parts).cloned();
         let logged = tokio::spawn(async move {
             let on_busy = || connection.iter().for_each(|connection| connection.mark_busy());
             let answer = server.engine.write(write, effort, on_busy).await;
+            if let Some((receipt, position)) = receipt.zip(answer.position) {
+                server.engine.metrics.phases.note_saved(&receipt.stopwatch, position.revision);
+            }
             // "Not now" says nothing about its sender, and can come ten times as fast as writes.
             if !matches!(answer.response.status, 429 | 503) {
                 server.audit.log(entry.answered(&answer));

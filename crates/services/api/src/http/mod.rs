@@ -25,8 +25,9 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    extract::State,
-    middleware::{from_fn_with_state, map_response_with_state},
+    extract::{Request, State},
+    http::HeaderValue,
+    middleware::{Next, from_fn_with_state, map_response_with_state},
     response::Response,
     routing::{get, post},
 };
@@ -38,8 +39,15 @@ use tokio::sync::Semaphore;
 
 use self::{lanes::RequestRates, memory::Memory, reply::Reply};
 use crate::{
-    Args, audit::Audit, background::Background, engine::Engine, gate::Gate, identity::Identity,
-    ledger::Ledger, relays::Links,
+    Args,
+    audit::Audit,
+    background::Background,
+    engine::Engine,
+    gate::Gate,
+    identity::Identity,
+    ledger::Ledger,
+    relays::Links,
+    request_id::{self, Receipt},
 };
 
 /// How many large requests one project's members may have under way.
@@ -108,12 +116,27 @@ impl Server {
             .fallback(networking::handle)
             .layer(from_fn_with_state(server.clone(), opening::hold))
             .layer(map_response_with_state(server.clone(), discovery::name_keystone))
-            .layer(map_response_with_state(server.clone(), count))
+            .layer(from_fn_with_state(server.clone(), account_for))
             .with_state(server)
     }
 }
 
-async fn count(State(server): State<Arc<Server>>, response: Response) -> Response {
-    server.engine.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+/// Gives every request an id, and times and counts it.
+async fn account_for(
+    State(server): State<Arc<Server>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let receipt = Arc::new(Receipt::new(request.headers()));
+    let kind = if request.method().is_safe() { "read" } else { "write" };
+    request.extensions_mut().insert(receipt.clone());
+    let (mut response, metrics) = (next.run(request).await, &server.engine.metrics);
+    metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+    let headers = response.headers_mut();
+    headers.extend(HeaderValue::from_str(&receipt.id).ok().map(|id| (request_id::HEADER, id)));
+    if let Some(Ok(timing)) = metrics.phases.finish(&receipt.stopwatch, kind).map(TryInto::try_into)
+    {
+        headers.insert("server-timing", timing);
+    }
     response
 }
