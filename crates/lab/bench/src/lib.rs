@@ -26,6 +26,7 @@ mod coordinator;
 pub mod html;
 mod link;
 mod machine;
+mod markdown;
 pub mod report;
 mod results;
 mod run;

@@ -52,10 +52,7 @@ pub async fn bench(args: BenchArgs) -> Result<Verdict> {
 
 /// Makes the report from result files.
 pub async fn merge(args: MergeArgs) -> Result<Verdict> {
-    let report = results::merge(MachineResult::find(&args.paths)?)?;
-    results::prepare(&args.out)?;
-    results::publish(&report, &args.out)?;
-    Ok(report.verdict)
+    results::publish(MachineResult::find(&args.paths)?, &args.out)
 }
 
 /// Machine 0 also coordinates the run, and writes the report.
@@ -73,9 +70,7 @@ async fn lead(site: &Site, cluster: &SetOnce<Cluster>, cgroup: Option<&Cgroup>) 
     let run = async {
         let (results, ()) = tokio::try_join!(coordinate, play)?;
         results[0].save(&site.args.out)?;
-        let report = results::merge(results)?;
-        results::publish(&report, &site.args.out)?;
-        anyhow::Ok(report.verdict)
+        results::publish(results, &site.args.out)
     };
     let verdict = run.await;
     hub.tell_all(match &verdict {

@@ -27,6 +27,9 @@ pub fn render(report: &Report) -> String {
             let _ = writeln!(text, "  {label:<22}{value}");
         }
     }
+    if let Some(table) = report.breakdown.as_ref().map(crate::markdown::beside_the_limit) {
+        text.extend((!table.is_empty()).then(|| format!("\nWhere the time goes\n{table}\n")));
+    }
     text.push('\n');
     for warning in &report.warnings {
         let _ = writeln!(text, "warning: {warning}");

@@ -25,7 +25,7 @@ mod setup;
 pub use cluster::Cluster;
 pub use faults::{Disk, Fault};
 pub use layout::{Layout, Loopback, Machine, Place, PortRange, ProcessId, Role, Shape};
-pub use measure::{ApplyRecord, CpuTime};
+pub use measure::{ApplyRecord, CommitRecord, CpuTime, WakeUps};
 pub use meshgate_pki::Secret;
 pub use scheduling::{Load, Scheduling};
 pub use setup::{Binaries, Launch, Options, PUBLIC_NETWORK, PUBLIC_POOL, User};

@@ -1,10 +1,7 @@
 //! Makes the timeline's changes, open loop: each starts when it is due, whatever became of the
 //! others, and waits only for earlier changes to its own objects.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use meshgate_client::{Outcome, Request, StatusCode};
@@ -16,18 +13,18 @@ use serde_json::{Value, json};
 use tokio::{sync::SetOnce, task::JoinSet};
 
 use super::{
-    ApiDriver,
+    ApiDriver, Attempt, AttemptResult, InServer, Polls,
     expected::Resource,
-    writer::{Attempt, AttemptResult, Write, WritePolicy},
+    writer::{Write, WritePolicy},
 };
 use crate::clock::Clock;
 
 /// A host need never hear of a VM that stays for less than the permitted 3 s.
 const SHORT_STAY: Micros = 4 * SECOND;
 /// A new port's status is read this often at first, and ever less often.
-const STATUS_PAUSE: Duration = Duration::from_millis(30);
-/// The same for a boot that is timed. Its time can be too long by one pause.
-const TIMED_STATUS_PAUSE: Duration = Duration::from_millis(3);
+const STATUS_PAUSE: Micros = 30_000;
+/// The least time from one read of a timed boot's status to the next. The timer adds up to a millisecond.
+const TIMED_STATUS_GAP: Micros = 1000;
 
 /// Ends when a change is due. An exact timer takes a thread, so the changes of one moment share it.
 type Due = Shared<BoxFuture<'static, ()>>;
@@ -244,12 +241,10 @@ impl ChangeRun<'_> {
     }
 
     async fn await_active(&self, vm: VmIx) {
-        let (api_driver, mut reads) = (self.api_driver, Vec::new());
-        let least_pause = if self.change.sampled { TIMED_STATUS_PAUSE } else { STATUS_PAUSE };
-        let mut not_yet_at = 0;
+        let (api_driver, mut reads) = (self.api_driver, Vec::<Attempt>::new());
         let active_at = loop {
-            let elapsed = self.clock.now().saturating_sub(self.change.at);
-            tokio::time::sleep(least_pause.max(Duration::from_micros(elapsed / 8))).await;
+            self.await_next_read(reads.last()).await;
+            let not_yet_at = reads.last().map_or(0, |read| read.sent_at);
             let Some(port) = api_driver.port(vm) else { break not_yet_at };
             if Instant::now() > api_driver.deadline() {
                 break Micros::MAX;
@@ -259,18 +254,38 @@ impl ChangeRun<'_> {
             let (server, outcome) =
                 api_driver.servers.attempt(self.change.tenant as usize, &request).await;
             let (took, result) = (self.clock.now() - sent_at, AttemptResult::Saved);
-            reads.push(Attempt { sent_at, took, result, server, change: Some(self.index) });
+            let (change, in_server) = (Some(self.index), InServer::of(&outcome));
+            let (previous, last) = (
+                reads.last().copied(),
+                Attempt { sent_at, took, result, server, change, in_server },
+            );
+            reads.push(last);
             if let Outcome::Saved(reply) = outcome
                 && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
             {
                 self.listener.step(self.index, Step::Active, 0);
+                let since_previous = previous.map_or(0, |it| sent_at - it.sent_at);
+                let pause = since_previous.saturating_sub(previous.map_or(0, |it| it.took));
+                let polls = self.change.sampled.then_some(Polls { last, pause, since_previous });
+                api_driver.journal.lock().polls.extend(polls.map(|it| (self.index, it)));
                 break sent_at + took;
             }
-            not_yet_at = sent_at;
         };
         let mut journal = api_driver.journal.lock();
         journal.active_at.insert(self.index, active_at);
         journal.status_reads.extend(reads.into_iter().max_by_key(|read| read.took));
+    }
+
+    /// A timed boot's status is read at once, and then at the probes' pace, one read at a time.
+    async fn await_next_read(&self, previous: Option<&Attempt>) {
+        let (now, elapsed) = (self.clock.now(), self.clock.now().saturating_sub(self.change.at));
+        let gap = if elapsed < SECOND { elapsed / 20 } else { elapsed / 8 };
+        let due = match previous {
+            _ if !self.change.sampled => now + STATUS_PAUSE.max(elapsed / 8),
+            None => now,
+            Some(read) => read.sent_at + TIMED_STATUS_GAP.max(gap),
+        };
+        self.clock.until(due).await;
     }
 
     fn policy(&self) -> WritePolicy<'static> {

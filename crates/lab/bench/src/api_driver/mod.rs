@@ -1,5 +1,6 @@
 //! Makes the API calls of the plan's tenants and of its operator.
 
+mod attempt;
 mod balancers;
 mod changes;
 mod digests;
@@ -18,6 +19,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub(crate) use attempt::{Attempt, AttemptResult, InServer, Polls};
 pub(crate) use balancers::BalancedProject;
 pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
@@ -25,7 +27,7 @@ use meshgate_workload::{Plan, VmIx};
 use parking_lot::Mutex;
 use uuid::Uuid;
 pub(crate) use write_flood::{FloodResult, WriteFlood};
-pub(crate) use writer::{Attempt, AttemptResult, Journal};
+pub(crate) use writer::Journal;
 
 use self::{
     expected::{ExpectedState, Resource},

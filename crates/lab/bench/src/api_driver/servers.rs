@@ -11,13 +11,15 @@ use tokio::sync::{Semaphore, watch};
 const CHECK_PAUSE: Duration = Duration::from_millis(200);
 /// A server that takes longer over a page that needs no store is frozen or cut off.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(800);
-/// Each takes a connection. Further calls wait, and the wait counts towards their times.
-const MAX_CALLS_AT_ONCE: usize = 1024;
+/// Writes have so many places, and reads as many of their own. At 1,000 changes a second that is more than
+/// a server keeps waiting. Each takes a connection. Further calls wait, and the wait counts towards their times.
+const MAX_CALLS_AT_ONCE: usize = 8192;
 
 pub(super) struct Servers {
     pub client: Client,
     healthy: watch::Sender<Vec<bool>>,
-    calls: Semaphore,
+    reads: Semaphore,
+    writes: Semaphore,
 }
 
 impl Servers {
@@ -25,7 +27,8 @@ impl Servers {
     pub fn watch(client: Client) -> Arc<Self> {
         let count = client.urls().len();
         let healthy = watch::Sender::new(vec![true; count]);
-        let servers = Arc::new(Self { client, healthy, calls: Semaphore::new(MAX_CALLS_AT_ONCE) });
+        let [reads, writes] = [MAX_CALLS_AT_ONCE; 2].map(Semaphore::new);
+        let servers = Arc::new(Self { client, healthy, reads, writes });
         for server in 0..count {
             tokio::spawn(check(Arc::downgrade(&servers), server));
         }
@@ -34,7 +37,8 @@ impl Servers {
 
     /// Sends `request` once, to server `preferred` or the next healthy one. Also says which.
     pub async fn attempt(&self, preferred: usize, request: &Request) -> (usize, Outcome) {
-        let _call = self.calls.acquire().await;
+        let places = if request.method.is_safe() { &self.reads } else { &self.writes };
+        let _call = places.acquire().await;
         let count = self.client.urls().len();
         let mut in_turn: Vec<_> = (0..count).map(|nth| (preferred + nth) % count).collect();
         in_turn.sort_by_key(|&server| !self.healthy.borrow()[server]);

@@ -8,16 +8,16 @@ use std::{
 use meshgate_client::{Outcome, Reply, Request, StatusCode};
 use meshgate_guests::{Findings, Step};
 use meshgate_model::{Revision, Version};
-use meshgate_workload::{ChangeIx, HostIx, Micros, SECOND, TenantIx};
+use meshgate_workload::{ChangeIx, ChangeKind, HostIx, Micros, SECOND, TenantIx};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use uuid::Uuid;
 
 use super::{
-    ApiDriver, FloodResult,
+    ApiDriver, Attempt, AttemptResult, FloodResult, InServer, Polls,
     expected::{Contradictions, Family, PRESENT, Resource, State},
 };
-use crate::link::{Ack, Span};
+use crate::link::{Ack, Span, TimedWrite};
 
 /// How long after the end a write is still repeated.
 const GRACE: Micros = 20 * SECOND;
@@ -49,25 +49,6 @@ pub(super) struct WritePolicy<'a> {
     pub on_step: Option<&'a (dyn Fn(Step) + Sync)>,
 }
 
-/// What became of one attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum AttemptResult {
-    Saved,
-    Refused,
-    Unknown,
-}
-
-/// One call.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Attempt {
-    pub sent_at: Micros,
-    pub took: Micros,
-    pub result: AttemptResult,
-    /// The API server that it went to.
-    pub server: usize,
-    pub change: Option<ChangeIx>,
-}
-
 /// What the API answered, from the start of the warm-up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Journal {
@@ -86,6 +67,7 @@ pub(crate) struct Journal {
     pub active_at: BTreeMap<ChangeIx, Micros>,
     /// The slowest reading of each new port's status.
     pub status_reads: Vec<Attempt>,
+    pub polls: BTreeMap<ChangeIx, Polls>,
     pub unsaved: Findings,
     /// Writes that were refused for good, which none should be unless an earlier one failed.
     pub rejected: Findings,
@@ -202,7 +184,8 @@ impl ApiDriver {
         };
         let (sent_at, took) = (clock.at(sent), sent.elapsed().as_micros() as Micros);
         let mut journal = self.journal.lock();
-        journal.attempts.push(Attempt { sent_at, took, result, server, change: policy.change });
+        let (change, in_server) = (policy.change, InServer::of(outcome));
+        journal.attempts.push(Attempt { sent_at, took, result, server, change, in_server });
         if let Some(reason) = reason {
             let at = crate::clock::seconds(sent_at);
             journal
@@ -232,7 +215,14 @@ impl ApiDriver {
             journal.revision = journal.revision.max(stamp.revision);
             if let (Some(at), Some(change)) = (at, policy.change) {
                 let (tenant, version, needed_by) = (stamp.tenant, stamp.version, write.needed_by);
-                journal.acks.push(Ack { tenant, version, at, needed_by });
+                let planned = self.plan.change(change);
+                let kind =
+                    planned.action.kind().filter(|&it| planned.sampled && it != ChangeKind::Move);
+                let timed = kind.map(|kind| TimedWrite {
+                    revision: stamp.revision,
+                    needs_every_host: kind.needs_every_host(),
+                });
+                journal.acks.push(Ack { tenant, version, at, needed_by, timed });
                 journal.acked.push(change);
             }
         }

@@ -1,7 +1,7 @@
 //! What is said on the link, in the order in which a run says it.
 
 use meshgate_guests::{Notice, Progress};
-use meshgate_model::{TenantId, Version};
+use meshgate_model::{Revision, TenantId, Version};
 use meshgate_workload::{HostIx, Micros, VmIx};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -88,4 +88,12 @@ pub(crate) struct Ack {
     pub at: Micros,
     /// A host that must hold the tenant because of it, even if it did not before.
     pub needed_by: Option<HostIx>,
+    pub timed: Option<TimedWrite>,
+}
+
+/// A write whose way to the agents is recorded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct TimedWrite {
+    pub revision: Revision,
+    pub needs_every_host: bool,
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use hub::{Hub, Reports};
-pub(crate) use message::{Ack, Down, Ending, Observation, Span, Up};
+pub(crate) use message::{Ack, Down, Ending, Observation, Span, TimedWrite, Up};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use spoke::{Inbox, Spoke};
 use tokio::{

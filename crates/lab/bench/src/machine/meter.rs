@@ -9,10 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::Cgroup;
-use crate::{
-    clock::{Clock, seconds},
-    results::Counters,
-};
+use crate::{clock::Clock, results::Counters};
 
 /// This process, beside the roles of Meshgate.
 pub(crate) const GENERATOR: &str = "generator";
@@ -67,42 +64,6 @@ pub(super) async fn cpu_use(
         seconds: seconds.windows(2).map(|pair| between(pair[0], pair[1])).collect(),
         measured,
     })
-}
-
-/// What the kernel says of the whole machine after the warm-up, in cores.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct SystemLoad {
-    /// Used by anything, the network's own software included.
-    pub busy: f64,
-    /// Wanted, but given to other virtual machines by the hypervisor.
-    pub stolen: f64,
-    /// The same in the worst second.
-    pub stolen_max: f64,
-}
-
-pub(super) async fn system_load(plan: &Plan, clock: Clock) -> SystemLoad {
-    let mut readings = Vec::new();
-    for at in (plan.warm_at..=plan.end_at).step_by(SECOND as usize) {
-        clock.until(at).await;
-        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        readings.extend(busy_and_stolen(&stat).map(|spent| (seconds(clock.now()), spent)));
-    }
-    let rate = |(from, before): &(f64, [f64; 2]), (until, after): &(f64, [f64; 2])| {
-        [0, 1].map(|nth| (after[nth] - before[nth]) / (until - from).max(1.0))
-    };
-    let whole = readings.first().zip(readings.last()).map(|(first, last)| rate(first, last));
-    let [busy, stolen] = whole.unwrap_or_default();
-    let stolen_max =
-        readings.windows(2).map(|pair| rate(&pair[0], &pair[1])[1]).fold(0.0, f64::max);
-    SystemLoad { busy, stolen, stolen_max }
-}
-
-/// In seconds, from the first line of `/proc/stat`, which counts in hundredths.
-fn busy_and_stolen(stat: &str) -> Option<[f64; 2]> {
-    let ticks: Vec<f64> =
-        stat.lines().next()?.split(' ').filter_map(|it| it.parse().ok()).collect();
-    let &[user, nice, system, _idle, _waiting, irq, softirq, stolen] = ticks.first_chunk()?;
-    Some([(user + nice + system + irq + softirq) / 100.0, stolen / 100.0])
 }
 
 /// How much room the cluster takes.

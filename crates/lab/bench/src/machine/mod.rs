@@ -1,8 +1,11 @@
 //! One machine's share of a run: its processes, its guests, its part in each fault, and its result.
 
 mod applies;
+mod arrivals;
 mod attacker;
 mod cgroup;
+mod cores;
+mod disk;
 mod faults;
 mod meter;
 mod share;
@@ -16,14 +19,16 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use applies::{Applied, Applies};
+pub(crate) use arrivals::{AllArrivals, Arrivals};
 pub(crate) use cgroup::Cgroup;
+pub(crate) use cores::SystemLoad;
 use meshgate_guests::{Config, Generator, GeneratorIx, ShardMap, TunnelHops};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};
-pub(crate) use meter::{CpuUse, Footprint, GENERATOR, SystemLoad};
+pub(crate) use meter::{CpuUse, Footprint, GENERATOR};
 pub(crate) use share::tidy;
 use tokio::{sync::SetOnce, task::spawn_blocking};
-pub(crate) use underlay::Pings;
+pub(crate) use underlay::{Ping, Pings};
 
 use self::faults::Downtime;
 use crate::{
@@ -56,6 +61,7 @@ pub(crate) async fn play(
     let _ = cluster.set(share::start(site).await?);
     let cluster = cluster.wait().await;
     let pinger = underlay::Pinger::bind(site)?;
+    let bare_sync = measure_sync(site).await;
     spoke.say(Up::Started { threads: share::threads(site) });
     let generator = attach_guests(site, cluster, spoke).await?;
     let counters_before = meter::counters(cluster).await;
@@ -74,11 +80,12 @@ pub(crate) async fn play(
             faults::inflict_all(site, cluster, spoke, clock),
             meter::cpu_use(&site.plan, cluster, cgroup, clock),
             meter::footprints(&site.plan, cluster, clock),
-            async { Ok(meter::system_load(&site.plan, clock).await) },
+            async { Ok(SystemLoad::read(&site.plan, clock).await) },
+            async { Ok(cores::wake_ups(&site.plan, cluster, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
         )
     };
-    let (downtime, cpu, footprints, load, ending) = tokio::select! {
+    let (downtime, cpu, footprints, load, wake_ups, ending) = tokio::select! {
         played = timeline => played?,
         never = send_heartbeats(site, spoke, &generator, clock) => match never {},
     };
@@ -105,6 +112,8 @@ pub(crate) async fn play(
         tables,
         agents: site.own_agents().map(|(agent, _)| agent).collect(),
         load,
+        wake_ups,
+        bare_sync,
         counters: meter::counters(cluster).await.since(&counters_before),
         crashes: cluster.crashes(),
         coordinator: None,
@@ -114,6 +123,13 @@ pub(crate) async fn play(
         cpu,
         footprints,
     })
+}
+
+/// On a machine with a store member, before that is busy.
+async fn measure_sync(site: &Site) -> Option<Micros> {
+    site.layout.on_machine(site.machine).find(|place| place.id.role == Role::Store)?;
+    let folder = share::folder(site);
+    spawn_blocking(move || disk::bare_sync(&folder)).await.ok()?.ok()
 }
 
 async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<Arc<Generator>> {
@@ -186,7 +202,9 @@ async fn read_logs(
                 read.with_context(|| format!("cannot read {}", capture.display()))?;
             }
         }
-        Ok((checker.finish(), tunnel_hops))
+        let mut applies = checker.finish();
+        applies.arrivals.complete(&ending.acks, &cluster, clock);
+        Ok((applies, tunnel_hops))
     };
     spawn_blocking(read).await?
 }

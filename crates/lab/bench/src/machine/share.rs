@@ -29,6 +29,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         machine: site.machine,
         rings: site.args.vm_transport == VmTransport::Ring,
         apply_logs: true,
+        commit_logs: true,
         capture_sample: Some(capture_sample(&site.plan)),
         agent_faults: !site.plan.faults.is_empty(),
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
@@ -67,7 +68,7 @@ pub(crate) fn tidy(site: &Site) {
     }
 }
 
-fn folder(site: &Site) -> PathBuf {
+pub(super) fn folder(site: &Site) -> PathBuf {
     let parent = site.args.work_dir.as_ref().unwrap_or(&site.args.out);
     parent.join(format!("machine-{}.cluster", site.machine))
 }

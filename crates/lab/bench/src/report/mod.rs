@@ -1,8 +1,11 @@
 //! `report.json`. `workloads/FORMAT.md` says what each key means.
 #![allow(missing_docs, reason = "each field is the key of that name in workloads/FORMAT.md")]
 
+mod breakdown;
+
 use std::collections::BTreeMap;
 
+pub use breakdown::*;
 use meshgate_launcher::Scheduling;
 use meshgate_workload::spec::Limits;
 use serde::{Deserialize, Serialize};
@@ -41,6 +44,9 @@ pub struct Report {
     pub effect_ms: Effects,
     /// By the repeated probes alone, and unweighted.
     pub probed_effect_ms: ProbedEffects,
+    /// Where the time goes.
+    #[serde(default)]
+    pub breakdown: Option<Breakdown>,
     /// One for each fault.
     pub after_faults: Vec<AfterFault>,
     /// By how much the store's Raft term rose.

@@ -106,6 +106,7 @@ mod tests {
                 result,
                 server,
                 change: Some(deletion),
+                in_server: None,
             });
             frozen(&plan, &journal)
         };

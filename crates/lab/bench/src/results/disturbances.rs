@@ -94,18 +94,8 @@ impl Disturbances {
         last: Option<HostIx>,
         (from, until): Span,
     ) -> Option<Disturbance> {
-        let ends = || change.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
-        let vms = ends().filter_map(|end| if let End::Vm(vm) = end { Some(vm) } else { None });
-        let mut hosts: Vec<_> = vms
-            .chain(change.action.vm())
-            .flat_map(|vm| [from, until + 1].map(|at| plan.host_at(vm, at)))
-            .flatten()
-            .chain(last)
-            .collect();
-        if let Action::Move { vm, to } = change.action {
-            hosts.extend(plan.host_at(vm, change.at).into_iter().chain([to]));
-        }
-        let needs_gateway = ends().any(|end| matches!(end, End::Outside(_)));
+        let hosts = hosts_of(plan, change, last, (from, until));
+        let needs_gateway = ends(change).any(|end| matches!(end, End::Outside(_)));
         let met = self.0.iter().filter(|trouble| {
             trouble.spans.iter().any(|span| span.0 <= until && from <= span.1)
                 && (trouble.has_control
@@ -114,6 +104,45 @@ impl Disturbances {
         });
         met.map(|trouble| trouble.kind).min()
     }
+
+    /// Whether a host that the change needed was under a fault.
+    pub fn hit_a_host_of(
+        &self,
+        plan: &Plan,
+        change: &Change,
+        last: Option<HostIx>,
+        (from, until): Span,
+    ) -> bool {
+        let hosts = hosts_of(plan, change, last, (from, until));
+        self.0.iter().filter(|trouble| trouble.kind == Disturbance::HostFault).any(|trouble| {
+            trouble.spans.iter().any(|span| span.0 <= until && from <= span.1)
+                && hosts.iter().any(|host| trouble.agents.contains(host))
+        })
+    }
+}
+
+fn ends(change: &Change) -> impl Iterator<Item = End> {
+    change.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to])
+}
+
+/// Those of its VM and its probers, and the `last` to apply it.
+fn hosts_of(
+    plan: &Plan,
+    change: &Change,
+    last: Option<HostIx>,
+    (from, until): Span,
+) -> Vec<HostIx> {
+    let vms = ends(change).filter_map(|end| if let End::Vm(vm) = end { Some(vm) } else { None });
+    let mut hosts: Vec<_> = vms
+        .chain(change.action.vm())
+        .flat_map(|vm| [from, until + 1].map(|at| plan.host_at(vm, at)))
+        .flatten()
+        .chain(last)
+        .collect();
+    if let Action::Move { vm, to } = change.action {
+        hosts.extend(plan.host_at(vm, change.at).into_iter().chain([to]));
+    }
+    hosts
 }
 
 #[cfg(test)]

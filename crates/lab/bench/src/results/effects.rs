@@ -51,6 +51,10 @@ impl<'a> EffectTimes<'a> {
         Self { plan, saved, frozen, samples }
     }
 
+    pub fn samples(&self, during: &Range<Micros>) -> &[Timed<Sample>] {
+        within(&self.samples, during)
+    }
+
     pub fn spread(&self, during: &Range<Micros>) -> WeightedSpread {
         weighted(within(&self.samples, during))
     }

@@ -48,9 +48,9 @@ impl Machines {
             guest_frames_per_s: (result.stats.work.frames_sent + result.stats.work.frames_received)
                 as f64
                 / seconds(plan.end_at),
-            system_busy_cores: result.load.busy,
-            stolen_cores: result.load.stolen,
-            stolen_cores_max: result.load.stolen_max,
+            system_busy_cores: result.load.mean_cores()[0],
+            stolen_cores: result.load.mean_cores()[1],
+            stolen_cores_max: result.load.stolen_in_worst_second(),
             underlay: underlay(result.index),
             generator_lag_p99_ms: result.stats.lag.quantile_ms(0.99),
             setup_p99_ms: result.stats.connections.setup.quantile_ms(0.99),

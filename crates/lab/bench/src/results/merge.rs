@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{
-    CoordinatorResult, MachineResult, add,
+    CoordinatorResult, MachineResult, add, breakdown,
     disturbances::Disturbances,
     effects::EffectTimes,
     limits,
@@ -28,8 +28,13 @@ use crate::{
 const MIB: f64 = 1024.0 * 1024.0;
 /// A generator that lags more than this adds noticeably to the times that it reports.
 const NOTABLE_LAG_MS: f64 = 20.0;
-/// Needs each machine's result once, in any order.
-pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
+
+/// Needs each machine's result once, in any order. `on_verdict` is given the report before its
+/// breakdown is worked out.
+pub(crate) fn merge(
+    mut results: Vec<MachineResult>,
+    on_verdict: impl FnOnce(&Report) -> Result<()>,
+) -> Result<Report> {
     results.sort_by_key(|result| result.index);
     check_complete(&results)?;
     let coordinator =
@@ -37,9 +42,10 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     let plan = coordinator.workload.plan()?;
     let machines = Machines::new(&plan, &results);
     let disturbances = Disturbances::new(&plan, &coordinator, &results);
+    let fleet = breakdown::Fleet::take_from(&mut results);
     let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
     let times = Times::new(&plan, &coordinator.journal, &sum.applies);
-    let effects = EffectTimes::new(&Sources {
+    let sources = Sources {
         plan: &plan,
         journal: &coordinator.journal,
         outages: &coordinator.outages,
@@ -47,10 +53,13 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
         applies: &sum.applies,
         disturbances: &disturbances,
         clock_error: 2 * sum.clock_error,
-    });
-    let measured = plan.warm_at..Micros::MAX;
-    Ok(Run { plan: &plan, coordinator: &coordinator, sum: &sum, times, effects, measured }
-        .report(machines))
+    };
+    let (effects, measured) = (EffectTimes::new(&sources), plan.warm_at..Micros::MAX);
+    let run = Run { plan: &plan, coordinator: &coordinator, sum: &sum, times, effects, measured };
+    let report = run.report(machines);
+    on_verdict(&report)?;
+    let breakdown = breakdown::breakdown(sources, &fleet, run.effects.samples(&run.measured));
+    Ok(Report { breakdown: Some(breakdown), ..report })
 }
 
 fn check_complete(results: &[MachineResult]) -> Result<()> {

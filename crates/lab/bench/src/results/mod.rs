@@ -1,5 +1,6 @@
 //! Each machine's result, its file, and the report that all of them make together.
 
+mod breakdown;
 mod calls;
 mod disturbances;
 mod effects;
@@ -20,8 +21,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-pub(crate) use merge::merge;
 use meshgate_guests::{Findings, Stats, TunnelHops};
+use meshgate_launcher::WakeUps;
 use meshgate_model::TenantId;
 use meshgate_wire::digest::Digests;
 use meshgate_workload::{HostIx, Micros};
@@ -32,13 +33,13 @@ use crate::{
     api_driver::Journal,
     link::Span,
     machine::{Applies, CpuUse, Footprint, Pings, SystemLoad},
-    report::{self, Report},
+    report::{self, Report, Verdict},
     site::Workload,
 };
 
 const EXTENSION: &str = "result";
 /// Raise the number when any type in the file changes.
-const MAGIC: &[u8] = b"meshgate result 3\n";
+const MAGIC: &[u8] = b"meshgate result 4\n";
 
 /// What one machine found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +62,10 @@ pub(crate) struct MachineResult {
     pub agent_pss_bytes: Vec<u64>,
     pub agent_rss_bytes: Vec<u64>,
     pub load: SystemLoad,
+    /// By role.
+    pub wake_ups: BTreeMap<String, WakeUps>,
+    /// How long its disk takes to sync, if it has a store member.
+    pub bare_sync: Option<Micros>,
     pub pings: Pings,
     /// Tunnel packets that were replayed or forged.
     pub attacks: u64,
@@ -147,19 +152,28 @@ impl MachineResult {
 pub(crate) fn prepare(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder)
         .with_context(|| format!("cannot make the folder {}", folder.display()))?;
-    for name in ["report.json", "report.html"] {
+    for name in ["report.json", "report.html", "time.md"] {
         let _ = fs::remove_file(folder.join(name));
     }
     Ok(())
 }
 
-/// Writes `report.json` and `report.html`, and prints the summary.
-pub(crate) fn publish(report: &Report, folder: &Path) -> Result<()> {
+/// Writes the report's files, and prints the summary. They are first written without the breakdown,
+/// which is long to work out, so that a run's verdict is safe.
+pub(crate) fn publish(results: Vec<MachineResult>, folder: &Path) -> Result<Verdict> {
+    let report =
+        merge::merge(results, |report| prepare(folder).and_then(|()| save(report, folder)))?;
+    save(&report, folder)?;
+    println!("{}", crate::summary::render(&report));
+    println!("Full report: {0}/report.html, {0}/report.json and {0}/time.md", folder.display());
+    Ok(report.verdict)
+}
+
+fn save(report: &Report, folder: &Path) -> Result<()> {
     write(&folder.join("report.json"), &serde_json::to_vec_pretty(report)?)?;
     write(&folder.join("report.html"), crate::html::render(report).as_bytes())?;
-    println!("{}", crate::summary::render(report));
-    println!("Full report: {0}/report.html and {0}/report.json", folder.display());
-    Ok(())
+    let Some(breakdown) = &report.breakdown else { return Ok(()) };
+    write(&folder.join("time.md"), crate::markdown::render(report, breakdown).as_bytes())
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<()> {

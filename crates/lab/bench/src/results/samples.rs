@@ -45,11 +45,15 @@ pub(super) struct Sample {
     pub change: ChangeIx,
     /// With its time in milliseconds. `None` if the change was refused.
     pub probed: Option<(Effect, f64)>,
+    /// When its time began.
+    pub since: Micros,
     pub last: Evidence,
     /// How many changes it stands for.
     pub weight: f64,
     pub contradicts_logs: bool,
     pub disturbance: Option<Disturbance>,
+    /// Whether its VM or a prober was on a host that was under a fault. Gateways do not count.
+    pub needs_faulty_host: bool,
 }
 
 /// All that a run knows about its changes.
@@ -105,17 +109,17 @@ impl Sources<'_> {
             journal.move_calls.get(&index).map(|took| (since + took, Evidence::Call)),
         ];
         let (at, last) = others.into_iter().flatten().fold((by_probes, Evidence::Probes), Ord::max);
+        let (disturbance, needs_faulty_host) =
+            self.disturbance(change, by_log.map(|(_, host)| host), at.min(since + EXPOSURE));
         let what = Sample {
             change: index,
             probed: Some((probed, ms(by_probes))),
+            since,
             last,
             weight,
             contradicts_logs: applied.is_some_and(|applied| self.contradicts(index, applied)),
-            disturbance: self.disturbance(
-                change,
-                by_log.map(|(_, host)| host),
-                at.min(since + EXPOSURE),
-            ),
+            disturbance,
+            needs_faulty_host,
         };
         Timed { at: change.at, ms: ms(at), what }
     }
@@ -124,13 +128,16 @@ impl Sources<'_> {
     fn refused(&self, index: ChangeIx) -> Timed<Sample> {
         let change = self.plan.change(index);
         let given_up = self.journal.given_up.get(&index).map_or(change.at, |&(_, at)| at);
+        let (disturbance, needs_faulty_host) = self.disturbance(change, None, given_up);
         let what = Sample {
             change: index,
             probed: None,
+            since: change.at,
             last: Evidence::Refusal,
             weight: 1.0,
             contradicts_logs: false,
-            disturbance: self.disturbance(change, None, given_up),
+            disturbance,
+            needs_faulty_host,
         };
         Timed { at: change.at, ms: NEVER_MS, what }
     }
@@ -140,9 +147,10 @@ impl Sources<'_> {
         change: &Change,
         last: Option<HostIx>,
         until: Micros,
-    ) -> Option<Disturbance> {
+    ) -> (Option<Disturbance>, bool) {
         let lead = if matches!(change.action, Action::Move { .. }) { PREPARE_LEAD } else { 0 };
-        self.disturbances.of(self.plan, change, last, (change.at.saturating_sub(lead), until))
+        let (all, span) = (self.disturbances, (change.at.saturating_sub(lead), until));
+        (all.of(self.plan, change, last, span), all.hit_a_host_of(self.plan, change, last, span))
     }
 
     fn contradicts(&self, change: ChangeIx, applied: &Applied) -> bool {

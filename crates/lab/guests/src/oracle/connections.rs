@@ -145,6 +145,7 @@ impl Oracle {
                 self.stats.violate(Violation::WronglyDropped, || {
                     format!("{}: its {turn:?} never got an answer", describe())
                 });
+                self.locate(Violation::WronglyDropped, call, span);
             }
             (None, _, Some(turn)) => {
                 self.stats.retried.add(|| format!("{}: its {turn:?} was sent again", describe()));
@@ -185,7 +186,7 @@ impl Oracle {
         let &Wait { ref call, caller_port, span, last_answer, turn, answered, .. } = wait;
         let life = Span::new(last_answer, span.until);
         if self.is_broken(wait, life) {
-            self.stats.violate_once(
+            let is_new = self.stats.violate_once(
                 Violation::BrokenConnections,
                 (call.caller, caller_port, call.dialled),
                 || {
@@ -195,6 +196,9 @@ impl Oracle {
                     format!("{connection}: its {turn:?} got {how}; it last worked at {worked:.3} s")
                 },
             );
+            if is_new {
+                self.locate(Violation::BrokenConnections, call, span);
+            }
         }
         if !wait.standing || span.from < self.world.warm_at {
             return;
@@ -247,6 +251,11 @@ impl Oracle {
                 let outcome = if passed { "still passed" } else { "still failed" };
                 format!("{}: probes {outcome} after 3 s", self.facts.describe(call, 0, span))
             });
+            self.locate(
+                Violation::AppliedLate,
+                call,
+                Span { from: span.from - super::APPLY_LIMIT, ..span },
+            );
         }
     }
 }

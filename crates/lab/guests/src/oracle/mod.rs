@@ -30,8 +30,8 @@ use self::{
     tuples::UsedTuples,
 };
 use crate::{
-    Notice, Stats,
-    call::{Call, NEVER, Party, Time},
+    Notice, Sighting, Stats, Violation,
+    call::{Call, NEVER, Party, Span, Time},
     expiring::Expiring,
     shard_map::ShardIx,
     world::World,
@@ -92,6 +92,18 @@ impl Oracle {
     /// A caller has chosen its port.
     pub fn dialled(&mut self, call: &Call, port: u16, now: Time) {
         self.tuples.note(call, port, now);
+    }
+
+    /// Notes when and where a violation that has just been counted occurred.
+    fn locate(&mut self, violation: Violation, call: &Call, span: Span) {
+        let server = [call.caller, call.callee].into_iter().find(|it| it.vm().is_none());
+        self.stats.sightings.add(violation, || Sighting {
+            from: span.from.max(0) as u64,
+            until: span.until.max(0) as u64,
+            agents: self.facts.hosts(call, span).to_vec(),
+            outside: server.map(|it| self.world.shard_map.generator_of(self.world.home(it))),
+            needs_gateway: call.needs_gateway(),
+        });
     }
 
     /// Frees some of what has expired.

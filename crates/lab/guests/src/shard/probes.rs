@@ -375,6 +375,7 @@ impl Shard {
             probe: id.probe,
             reversed: id.reversed,
             effect_at: effect.map(micros),
+            pause: effect.map_or(0, |at| micros(self.pace.gap(at - started))),
             overtaken: overtaken && effect.is_none() || !opens && is_deaf || is_stopped,
             sent_at: micros(started),
             saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),

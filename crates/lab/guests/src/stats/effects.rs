@@ -18,6 +18,8 @@ pub struct ProbeResult {
     pub reversed: bool,
     /// When packets first behaved as the change says.
     pub effect_at: Option<Micros>,
+    /// The pause between two probes at that time, by which the change can look slower than it was.
+    pub pause: Micros,
     /// Whether a later change made the question moot first, say by deleting the prober.
     pub overtaken: bool,
     /// When the call that was saved had been sent.

@@ -3,6 +3,7 @@
 
 mod effects;
 mod histogram;
+mod sightings;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +15,7 @@ use foldhash::quality::FixedState;
 pub use histogram::Histogram;
 use meshgate_workload::{ChangeIx, HostIx, Micros, TenantIx};
 use serde::{Deserialize, Serialize};
+pub use sightings::{Sighting, Sightings};
 
 /// How many examples of each kind are kept.
 const MAX_EXAMPLES: usize = 12;
@@ -57,6 +59,8 @@ pub struct Stats {
     pub stale: BTreeMap<ChangeIx, Stale>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
+    /// When and where they occurred.
+    pub sightings: Sightings,
     /// Hashes of the causes that have been counted. See [`Stats::violate_once`].
     pub causes: BTreeMap<Violation, BTreeSet<u64>>,
     /// What the generator itself did, over the whole run.
@@ -322,25 +326,28 @@ impl Stats {
             let repeated = theirs.into_iter().filter(|&cause| !mine.insert(cause)).count() as u64;
             self.violations.entry(violation).and_modify(|found| found.count -= repeated);
         }
+        self.sightings.merge(other.sightings);
         self.work.merge(other.work);
     }
 
     /// Counts one violation, unless this or any other shard has counted one with the same cause.
+    /// Returns whether it was new here.
     pub fn violate_once(
         &mut self,
         violation: Violation,
         cause: impl Hash,
         describe: impl FnOnce() -> String,
-    ) {
+    ) -> bool {
         let (causes, cause) =
             (self.causes.entry(violation).or_default(), FixedState::default().hash_one(cause));
         if causes.contains(&cause) {
-            return;
+            return false;
         }
         if causes.len() < MAX_CAUSES {
             causes.insert(cause);
         }
         self.violate(violation, describe);
+        true
     }
 
     /// Counts one violation.

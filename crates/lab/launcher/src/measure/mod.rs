@@ -1,7 +1,9 @@
 //! What a machine's processes cost, and what they say about themselves.
 
 mod apply_log;
+mod commit_log;
 pub(crate) mod procfs;
+mod wake_ups;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +16,8 @@ use meshgate_wire::admin::{Answer, Counters, Query};
 use meshgate_wire::digest::Digests;
 
 pub use apply_log::ApplyRecord;
+pub use commit_log::CommitRecord;
+pub use wake_ups::WakeUps;
 
 use crate::process::blocking;
 use crate::{Cluster, ProcessId, Role};

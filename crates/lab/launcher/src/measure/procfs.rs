@@ -7,6 +7,8 @@ use std::time::Duration;
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
+use super::WakeUps;
+
 /// The unit of times in `/proc/PID/stat`, on every architecture.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -31,6 +33,22 @@ pub(crate) fn descendants_cpu_time(pid: u32) -> Duration {
         .into_iter()
         .map(|child| cpu_time(child).unwrap_or_default() + descendants_cpu_time(child));
     running.chain(reaped_cpu_time(pid)).sum()
+}
+
+/// Zero for what cannot be read.
+pub(crate) fn wake_ups(pid: u32) -> WakeUps {
+    let numbers = |line: &str, from| -> [u64; 3] {
+        let mut fields = line.split_whitespace().skip(from);
+        std::array::from_fn(|_| fields.next().and_then(|it| it.parse().ok()).unwrap_or_default())
+    };
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let [user_ticks, kernel_ticks, _] = numbers(after_name(&stat).unwrap_or_default(), 11);
+    let threads = of_each_thread(pid, "schedstat").map(|line| {
+        let [ran_ns, waited_ns, count] = numbers(&line, 0);
+        WakeUps { count, ran_ns, waited_ns, ..WakeUps::default() }
+    });
+    let ticks = WakeUps { user_ticks, kernel_ticks, ..WakeUps::default() };
+    threads.fold(ticks, |sum, thread| sum.with(thread, u64::saturating_add))
 }
 
 /// Whether any of its threads has yet to exit, and so may hold its files.

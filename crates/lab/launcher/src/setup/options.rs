@@ -73,6 +73,8 @@ pub struct Options {
     pub agent_metrics: bool,
     /// Whether agents write apply logs.
     pub apply_logs: bool,
+    /// Whether relays write commit logs.
+    pub commit_logs: bool,
     /// Agents capture one tunnel packet in this many.
     pub capture_sample: Option<u32>,
     /// Whether agents can be cut off, and made to lose datagrams.
@@ -111,6 +113,7 @@ impl Options {
             rings: false,
             agent_metrics: false,
             apply_logs: false,
+            commit_logs: false,
             capture_sample: None,
             agent_faults: false,
             control_cuts: false,

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use meshgate_guests::Findings;
-use meshgate_launcher::ApplyRecord;
+use meshgate_guests::{Findings, Sighting, Sightings, Violation};
+use meshgate_launcher::{ApplyRecord, Role};
 use meshgate_model::{TenantId, Version};
 use meshgate_workload::{HostIx, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
-use super::faults::Downtime;
+use super::{AllArrivals, faults::Downtime};
 use crate::{
     clock::seconds,
     link::{Ack, Ending, Span},
@@ -50,6 +50,10 @@ pub(crate) struct Applies {
     pub out_of_order: Findings,
     /// Changes that reached an agent while it was to be cut off.
     pub past_cuts: Findings,
+    /// Of those that were late.
+    pub sightings: Sightings,
+    /// One machine's own. They are not merged.
+    pub arrivals: AllArrivals,
 }
 
 impl Applies {
@@ -60,6 +64,7 @@ impl Applies {
         self.late.merge(other.late);
         self.out_of_order.merge(other.out_of_order);
         self.past_cuts.merge(other.past_cuts);
+        self.sightings.merge(other.sightings);
     }
 }
 
@@ -225,6 +230,10 @@ impl<'a> Checker<'a> {
                     ack.version, ack.tenant
                 )
             });
+            let agents = vec![agent.index];
+            let sighting =
+                || Sighting { from: since, until, agents, outside: None, needs_gateway: false };
+            self.found.sightings.add(Violation::AppliedLate, sighting);
         }
         if let Some(at) = applied_at
             && agent.cuts.iter().any(|&(from, to)| (from + SECOND..to).contains(&at))
@@ -242,6 +251,10 @@ impl<'a> Checker<'a> {
         // A host may apply a write before its caller has the answer.
         let at = applied_at.unwrap_or(Micros::MAX).min(ack.at.saturating_add(took));
         let counts = connected && agent.index < self.hosts;
+        if connected {
+            let role = if counts { Role::Host } else { Role::Gateway };
+            self.found.arrivals.note(index, ack, (agent.index, role), at);
+        }
         self.applied[index].merge(Applied {
             last_host: counts.then_some((at, agent.index)),
             last_logged: counts.then_some(applied_at.unwrap_or(Micros::MAX)),

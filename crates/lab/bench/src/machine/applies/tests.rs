@@ -32,8 +32,13 @@ struct Case {
 impl Case {
     /// The apply time, and the counts of `applied_late` and `out_of_order`.
     fn of(&self, log: &[ApplyRecord]) -> (Option<Micros>, u64, u64) {
-        let ack =
-            Ack { tenant: TENANT, version: Version(5), at: 10 * SECOND, needed_by: self.needed_by };
+        let ack = Ack {
+            tenant: TENANT,
+            version: Version(5),
+            at: 10 * SECOND,
+            needed_by: self.needed_by,
+            timed: None,
+        };
         let ending = Ending { acks: vec![ack], outages: self.outages.clone() };
         let mut checker = Checker::new(&ending, 60 * SECOND, 1);
         checker.check(0, "host-0", log, &self.downtime.iter().collect::<Vec<_>>(), |unix| unix);
