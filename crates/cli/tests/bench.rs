@@ -86,8 +86,15 @@ fn three_machines_make_one_report() {
         "/connections/completed_per_s",
         "/cost/cpu_us_per_connection",
         "/cost/agent_pss_mib_p50",
+        "/breakdown/hardware/sync_ms",
+        "/breakdown/groups/0/limit/p50",
     ] {
         assert!(report.pointer(figure).unwrap().as_f64().unwrap() > 0.0, "{figure}");
+    }
+    assert_eq!(report["breakdown"]["groups"][0]["time"]["p50"], report["effect_ms"]["p50"]);
+    let page = std::fs::read_to_string(dir.join("run/0/time.md")).unwrap();
+    for row in ["a write: store", "relays have it: half", "machines finish: 90%", "| relay "] {
+        assert!(page.contains(row), "{row} is not in {page}");
     }
 
     assert_eq!(finish(start(dir, "merge run --out merged")).0, ended[0].0);

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use meshgate_guests::expected_loads;
 use meshgate_launcher::{Layout, Loopback, Machine, Place, ProcessId, Role, Secret, Shape};
 use meshgate_workload::{HostIx, Plan, Spec};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
@@ -45,6 +46,8 @@ pub(crate) struct Site {
     pub machine: usize,
     /// How many cores it has. Later this program may be kept to some of them.
     pub cores: usize,
+    /// Which those are, by their numbers.
+    pub allowed_cores: CpuSet,
     /// Equal on machines that were given the same workload, list and secret.
     pub fingerprint: u64,
     /// A run on one machine keeps an address to itself, so that several can run side by side.
@@ -84,6 +87,7 @@ impl Site {
             capacities,
             machine,
             cores,
+            allowed_cores: sched_getaffinity(None).context("cannot tell which cores to use")?,
             fingerprint,
             loopback,
         })

@@ -1,15 +1,17 @@
-//! What the kernel says of the whole machine's cores, and of its programs' turns on them.
+//! What the kernel says of the cores that this machine may use, and of its programs' turns on them.
 
 use std::collections::BTreeMap;
 
 use meshgate_launcher::{Cluster, WakeUps};
 use meshgate_workload::{Micros, Plan, SECOND};
+use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::{
     clock::{Clock, seconds},
     link::Span,
+    site::Site,
 };
 
 const READINGS_PER_SECOND: usize = 10;
@@ -27,12 +29,18 @@ pub(crate) struct CoreTime {
 }
 
 impl CoreTime {
-    /// From the first line of `/proc/stat`, which counts in hundredths.
-    fn parse(stat: &str) -> Option<Self> {
-        let fields = stat.lines().next()?.split(' ');
-        let times: Vec<_> = fields.filter_map(|it| Some(it.parse::<f64>().ok()? / 100.0)).collect();
-        let &[user, nice, system, idle, disk, irq, softirq, stolen] = times.first_chunk()?;
-        Some(Self { busy: user + nice + system + irq + softirq, stolen, disk, idle })
+    /// From `/proc/stat`, which counts in hundredths.
+    fn of(cores: &CpuSet, stat: &str) -> Self {
+        let row = |line: &str| {
+            let (core, fields) = line.strip_prefix("cpu")?.split_once(' ')?;
+            core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
+            let ticks: Vec<u64> = fields.split(' ').filter_map(|it| it.parse().ok()).collect();
+            ticks.first_chunk::<8>().copied()
+        };
+        let add = |sums: [u64; 8], row: [u64; 8]| std::array::from_fn(|nth| sums[nth] + row[nth]);
+        let [user, nice, system, idle, disk, irq, softirq, stolen] =
+            stat.lines().filter_map(row).fold([0; 8], add).map(|ticks| ticks as f64 / 100.0);
+        Self { busy: user + nice + system + irq + softirq, stolen, disk, idle }
     }
 
     fn since(self, before: Self) -> Self {
@@ -54,12 +62,12 @@ impl CoreTime {
 pub(crate) struct SystemLoad(pub Vec<(Micros, CoreTime)>);
 
 impl SystemLoad {
-    pub(super) async fn read(plan: &Plan, clock: Clock) -> Self {
-        let mut readings = Vec::new();
+    pub(super) async fn read(site: &Site, clock: Clock) -> Self {
+        let (plan, mut readings) = (&site.plan, Vec::new());
         for at in (plan.warm_at..=plan.end_at).step_by(SECOND as usize / READINGS_PER_SECOND) {
             clock.until(at).await;
             let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-            readings.extend(CoreTime::parse(&stat).map(|spent| (clock.now(), spent)));
+            readings.push((clock.now(), CoreTime::of(&site.allowed_cores, &stat)));
         }
         Self(readings)
     }
@@ -109,4 +117,18 @@ pub(super) async fn wake_ups(
         *sum = sum.with(after.with(before, u64::saturating_sub), u64::saturating_add);
     }
     by_role
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_allowed_cores_count() {
+        let stat = "cpu  900 0 0 900 0 0 0 900 0 0\ncpu0 700 0 0 0 0 0 0 800 0 0\ncpu1 150 0 50 900 0 0 0 100 0 0\nintr 5";
+        let mut cores = CpuSet::new();
+        cores.set(1);
+        let expected = CoreTime { busy: 2.0, stolen: 1.0, disk: 0.0, idle: 9.0 };
+        assert_eq!(CoreTime::of(&cores, stat), expected);
+    }
 }

@@ -80,7 +80,7 @@ pub(crate) async fn play(
             faults::inflict_all(site, cluster, spoke, clock),
             meter::cpu_use(&site.plan, cluster, cgroup, clock),
             meter::footprints(&site.plan, cluster, clock),
-            async { Ok(SystemLoad::read(&site.plan, clock).await) },
+            async { Ok(SystemLoad::read(site, clock).await) },
             async { Ok(cores::wake_ups(&site.plan, cluster, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
         )

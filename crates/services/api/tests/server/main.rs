@@ -4,6 +4,7 @@
 mod callers;
 mod epochs;
 mod fleet;
+mod following;
 mod identity;
 mod keystone;
 mod links;

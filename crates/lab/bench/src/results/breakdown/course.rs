@@ -217,8 +217,11 @@ impl<'a> Courses<'a> {
 }
 
 impl Course<'_> {
-    pub fn hosts(&self) -> u32 {
-        self.arrivals.iter().flat_map(|(_, it)| &it.hosts).map(|it| it.1).sum()
+    /// Each machine with hosts that had to apply it, and how many.
+    pub fn holders(&self) -> Vec<(usize, u32)> {
+        let each =
+            self.arrivals.iter().map(|&(nth, it)| (nth, it.hosts.iter().map(|it| it.1).sum()));
+        each.filter(|it| it.1 > 0).collect()
     }
 
     fn note(&mut self, step: Step, at: Micros) {

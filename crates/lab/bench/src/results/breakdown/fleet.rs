@@ -13,6 +13,7 @@ use crate::{
     results::MachineResult,
 };
 
+#[derive(Default)]
 pub(super) struct Machine {
     pub size: report::Machine,
     pub trips: RoundTrips,
@@ -141,5 +142,36 @@ fn hardware(results: &[MachineResult]) -> Hardware {
         sync_ms: least(&mut results.iter().filter_map(|it| Some(it.bare_sync? as f64 / 1e3))),
         link_us: least(&mut results.iter().filter(has_relay).filter_map(|it| it.pings.link_us)),
         wake_up_us: least(&mut results.iter().filter_map(|it| it.pings.wake_up_us)),
+    }
+}
+
+#[cfg(test)]
+impl Fleet {
+    /// Machine 0 has a relay, 1 has a gateway, and each has 4 cores and the agent of its own number. For
+    /// 10 s every round trip takes 2 ms, but from 4 to 5 s those with `slow` take 300.
+    pub(super) fn with_slow_machine(slow: u32) -> Self {
+        let sent_by = |own: u32| {
+            let ping = |nth: u32| {
+                let (peer, left) = ((own + 1 + nth % 4) % 5, Micros::from(nth) * 10_000);
+                let is_slow = [own, peer].contains(&slow) && (400..500).contains(&nth);
+                Ping { peer, left, took: Some(if is_slow { 300_000 } else { 2000 }) }
+            };
+            Vec::from_iter((0..1000).map(ping))
+        };
+        let sent = [0, 1, 2, 3, 4].map(sent_by);
+        let trips = RoundTrips::of_each(&sent.each_ref().map(Vec::as_slice));
+        let size = report::Machine { cores: 4, ..report::Machine::default() };
+        let machine = |trips| Machine { size: size.clone(), trips, ..Machine::default() };
+        let mut machines: Vec<_> = trips.into_iter().map(machine).collect();
+        machines[0].size.control.push("relay-0".into());
+        machines[1].size.gateways = 1;
+        let hardware = Hardware {
+            control_round_trip_ms: 2.0,
+            round_trip_ms: 2.0,
+            sync_ms: 1.0,
+            link_us: 10.0,
+            wake_up_us: 100.0,
+        };
+        Self { machines, hardware, homes: (0..5).map(|agent| (agent, agent as usize)).collect() }
     }
 }

@@ -59,9 +59,9 @@ pub(super) fn breakdown(
 }
 
 fn groups(plan: &Plan, fleet: &Fleet, courses: &[Course<'_>]) -> Vec<ChangeGroup> {
+    let limit = |it: &Course<'_>| limit::limit(fleet, it.kind, it.since, &it.ways, &it.holders());
     // What has happened was possible, however slow the pings beside it were.
-    let limited: Vec<_> =
-        courses.iter().map(|it| (it, limit::limit(fleet, it).min(it.ms))).collect();
+    let limited: Vec<_> = courses.iter().map(|it| (it, limit(it).min(it.ms))).collect();
     let those = |name: &str, has_phases, suits: &dyn Fn(&Course<'_>) -> bool| {
         let members: Vec<_> = limited.iter().copied().filter(|it| suits(it.0)).collect();
         (!members.is_empty()).then(|| group(plan, name, &members, has_phases))
@@ -72,7 +72,8 @@ fn groups(plan: &Plan, fleet: &Fleet, courses: &[Course<'_>]) -> Vec<ChangeGroup
     }
     for (name, is_wide) in [("edit on most hosts", true), ("edit on fewer hosts", false)] {
         groups.push(those(name, true, &|it| {
-            it.kind.needs_every_host() && (2 * it.hosts() > plan.spec.fleet.hosts) == is_wide
+            let hosts: u32 = it.holders().iter().map(|it| it.1).sum();
+            it.kind.needs_every_host() && (2 * hosts > plan.spec.fleet.hosts) == is_wide
         }));
     }
     groups.into_iter().flatten().collect()

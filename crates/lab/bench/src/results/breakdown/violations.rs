@@ -61,3 +61,41 @@ fn describe(plan: &Plan, fleet: &Fleet, sighting: &Sighting) -> String {
     let (from, until) = (seconds(sighting.from), seconds(sighting.until));
     format!("from {from:.3} to {until:.3} s: {}", places.join(", "))
 }
+
+#[cfg(test)]
+mod tests {
+    use meshgate_workload::Spec;
+
+    use super::*;
+
+    /// How many of one violation's path failed at an end, on the way, and nowhere.
+    fn located(slow: u32, from_s: Micros, outside: Option<u16>) -> [u64; 3] {
+        let plan = Plan::new(Spec::load("name = 'test'", 0.01, &[]).unwrap()).unwrap();
+        let (from, outside, mut all) =
+            (from_s * SECOND, outside.map(Into::into), Sightings::default());
+        all.add(Violation::BrokenConnections, || Sighting {
+            from,
+            until: from + 3 * SECOND,
+            agents: vec![2],
+            outside,
+            needs_gateway: outside.is_some(),
+        });
+        let found = &locate(&plan, &Fleet::with_slow_machine(slow), &all)[0];
+        assert_eq!(found.unexplained.len() as u64, found.bare_packets_passed);
+        [found.failed_at_an_end, found.failed_on_the_way, found.bare_packets_passed]
+    }
+
+    #[test]
+    fn bare_packets_share_a_violation_only_on_its_path_and_at_its_time() {
+        assert_eq!(located(2, 3, None), [1, 0, 0]);
+        assert_eq!(located(2, 6, None), [0, 0, 1]);
+        assert_eq!(located(1, 3, None), [0, 0, 1]);
+        assert_eq!(located(1, 3, Some(3)), [0, 1, 0]);
+        assert_eq!(located(3, 3, Some(3)), [1, 0, 0]);
+    }
+
+    #[test]
+    fn a_violation_from_before_the_pings_is_not_judged() {
+        assert_eq!(located(2, 0, None), [0, 0, 0]);
+    }
+}
