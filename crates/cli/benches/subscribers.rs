@@ -7,19 +7,18 @@
 
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "a benchmark")]
 
-#[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/store/members.rs"]
-mod members;
+mod fleet;
 
 use std::io::{BufRead, BufReader};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use members::{Members, eventually};
+use fleet::members::{Members, eventually};
+use fleet::{authority, change, cpu_s, host, resident_mib, save, start_relay, vm};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_model::*;
-use meshgate_pki::{Authority, Credentials, control_name};
+use meshgate_pki::{Credentials, control_name};
 use meshgate_store::Store;
 use meshgate_sync::follow::Follower;
 use meshgate_testkit::Receive;
@@ -122,51 +121,10 @@ fn time_one_start(members: &Members) -> Duration {
     }
 }
 
-fn authority() -> Authority {
-    Authority::fleet(&meshgate_pki::Secret::new("bench")).unwrap()
-}
-
 /// One for every 500 hosts, and 32 at most.
 fn relay_addresses(address: IpAddr, hosts: usize) -> Vec<SocketAddr> {
     let count = hosts.div_ceil(500).clamp(2, 32) as u16;
     (0..count).map(|n| SocketAddr::new(address, 9700 + n)).collect()
-}
-
-fn host(n: usize) -> HostRef {
-    HostRef { id: HostId(n as u64 + 1), tunnel: (Ipv4Addr::from(n as u32), 6081).into() }
-}
-
-fn vm(id: usize, on: HostRef) -> (u64, Object) {
-    let address = IpAddr::from(Ipv4Addr::from(id as u32));
-    let port = Port {
-        fixed_ips: [FixedIp { subnet: Id(0), address }].into(),
-        binding: Some(Binding { host: on, generation: Generation(1) }),
-        detail: Some(Box::default()),
-        ..Port::default()
-    };
-    (id as u64 + 1, Object::Port(port))
-}
-
-fn change(
-    tenant: TenantId,
-    version: u64,
-    objects: impl IntoIterator<Item = (u64, Object)>,
-) -> Change {
-    let written = Version(version);
-    let record = |object| Record { object: Some(object), written, ..Record::default() };
-    let records = objects.into_iter().map(|(id, object)| (Id(id), Some(record(object)))).collect();
-    Change { tenant, head: Head { version: written, ..Head::default() }, records }
-}
-
-async fn save(store: &Store, changes: Vec<Change>) {
-    let transaction = Transaction { changes, ..Transaction::default() };
-    loop {
-        match store.commit(&transaction).await {
-            Outcome::Saved(_) => return,
-            Outcome::Refused(Refusal::NoMajority) => {}
-            outcome => panic!("{outcome:?}"),
-        }
-    }
 }
 
 /// Returns the number of VMs.
@@ -187,15 +145,6 @@ async fn fill(store: &Store, hosts: usize) -> usize {
         save(store, some.iter().map(small).collect()).await;
     }
     hosts + tenants.len() * SMALL_TENANT_VMS
-}
-
-fn start_relay(members: &Members, address: SocketAddr) -> Child {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
-    command.args(["relay", "--listen", &address.to_string(), "--store"]);
-    command.arg(members.args().store.join(","));
-    command.arg("--credentials").arg(members.path("relay"));
-    command.arg("--store-credentials").arg(members.path("credentials")).stderr(Stdio::null());
-    meshgate_sys::die_with_parent(&mut command).spawn().unwrap()
 }
 
 /// Starts this program again, to run one in every [`GROUPS`] subscribers.
@@ -254,14 +203,4 @@ fn subscribe(hosts: impl Iterator<Item = (usize, SocketAddr)>) -> ! {
             }
         }
     }
-}
-
-fn cpu_s(process: &Child) -> f64 {
-    let stat = std::fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap();
-    stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum()
-}
-
-fn resident_mib(process: &Child) -> u64 {
-    let statm = std::fs::read_to_string(format!("/proc/{}/statm", process.id())).unwrap();
-    statm.split(' ').nth(1).unwrap().parse::<u64>().unwrap() / 256
 }

@@ -54,7 +54,8 @@ impl Stream {
         if is_long { MAX_GATEWAY_HELLO_BYTES } else { MAX_UP_BYTES }
     }
 
-    fn is_standby(&self) -> bool {
+    /// Whether it is an agent's, whose hello has not been read.
+    pub fn is_standby(&self) -> bool {
         self.may_stand_by && self.format.is_none()
     }
 

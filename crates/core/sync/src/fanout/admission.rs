@@ -182,11 +182,12 @@ impl Fanout {
         let Some((host, role)) = subscriber.identity else { return };
         subscriber.following = self.catalog.needed_by(host, role);
         subscriber.lingering.clear();
-        let mut known: Vec<_> = subscriber.held.keys().copied().collect();
+        subscriber.is_catching_up = false;
+        let mut known = subscriber.updates.start_over();
+        known.extend(subscriber.held.keys());
         // A host that has lost its memory must learn which VMs have left it, to answer for them.
         if subscriber.is_unconfirmed {
-            let named = self.catalog.tenants.iter().filter(|(_, tenant)| tenant.names(host));
-            known.extend(named.map(|(id, _)| id));
+            known.extend(self.catalog.naming(host));
         }
         for id in known {
             let lately_here =
@@ -197,7 +198,7 @@ impl Fanout {
             subscriber.mark_dirty(id, backlog);
         }
         for id in subscriber.following.clone() {
-            subscriber.mark_dirty(id, backlog);
+            self.begin_following(stream, id, backlog);
             self.waits.add(stream, id, backlog.after, self.catalog.revision);
             if role == HostRole::Host {
                 self.followers.entry(id).or_default().hosts.insert(stream);
@@ -212,15 +213,17 @@ impl Fanout {
         stream: StreamId,
         id: TenantId,
         placed: bool,
-        now: Now,
+        backlog: Backlog,
     ) {
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         if placed {
             subscriber.lingering.remove(&id);
-            subscriber.following.insert(id);
             self.followers.entry(id).or_default().hosts.insert(stream);
+            if subscriber.following.insert(id) {
+                self.begin_following(stream, id, backlog);
+            }
         } else if subscriber.following.contains(&id) {
-            subscriber.lingering.entry(id).or_insert(now + LINGER);
+            subscriber.lingering.entry(id).or_insert(backlog.since + LINGER);
         }
     }
 
@@ -232,9 +235,9 @@ impl Fanout {
             |(host, _)| self.catalog.tenants.get(&id).is_some_and(|tenant| tenant.names(host));
         if subscriber.identity.is_some_and(names) && subscriber.following.insert(id) {
             subscriber.lingering.insert(id, now + LINGER);
-            subscriber.mark_dirty(id, Backlog::new(self.catalog.revision, now));
+            self.begin_following(stream, id, Backlog::new(self.catalog.revision, now));
             self.followers.entry(id).or_default().hosts.insert(stream);
-            self.enqueue(stream, Priority::Own);
+            self.enqueue_for(id, stream, Priority::Own);
         }
     }
 

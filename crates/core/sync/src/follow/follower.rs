@@ -21,6 +21,9 @@ pub enum Rejected {
     /// Its entries are cut short, or its tenants are out of order.
     #[error("an update for tenant {0} is malformed")]
     Malformed(TenantId),
+    /// Its parts do not add up.
+    #[error("a part of an update for tenant {0} is missing")]
+    MissingPart(TenantId),
 }
 
 /// The versions that a host holds.
@@ -147,7 +150,7 @@ impl Follower {
             unconfirmed_ms,
             mark,
             receipts,
-            takes_long_batches: true,
+            takes_parts: true,
             waits_after_boot: true,
             outdated: self.outdated.iter().copied().collect(),
         };

@@ -96,7 +96,7 @@ fn a_blocked_stream_that_missed_forgotten_deletions_gets_a_snapshot() {
 }
 
 #[test]
-fn much_config_comes_in_several_batches_and_counts_as_applied_only_after_the_last() {
+fn much_config_comes_in_parts_and_counts_as_applied_only_after_the_last() {
     let mut rig = Rig::new(3);
     rig.disconnect(3);
     let before = rig.agents[&3].follower.revision();
@@ -106,12 +106,15 @@ fn much_config_comes_in_several_batches_and_counts_as_applied_only_after_the_las
         let large = Port { detail: detail.clone(), ..port(3, 3) };
         rig.write(TenantId(tenant), 3, Some(Object::Port(large)));
     }
+    rig.is_stepped = true;
     rig.connect(3);
-    assert_eq!(rig.agents[&3].follower.revision(), before);
-    assert!(rig.fanout.lags(rig.now).iter().any(|lag| lag.applied == before));
-    rig.pass(220);
+    for _ in 0..3 {
+        assert_eq!(rig.agents[&3].follower.revision(), before);
+        assert!(rig.fanout.lags(rig.now).iter().any(|lag| lag.applied == before));
+        rig.send();
+    }
     assert_eq!(rig.agents[&3].follower.revision(), rig.revision);
-    assert!(rig.agents[&3].longest_batch < 20 << 20);
+    assert!(rig.agents[&3].longest_send < 10 << 20);
 }
 
 #[test]

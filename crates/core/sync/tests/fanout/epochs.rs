@@ -61,6 +61,7 @@ fn an_agent_that_has_part_of_a_large_change_is_not_ahead_of_a_relay_that_merely_
         rig.disconnect(3);
     }
     (1..=3).for_each(|tenant| write(leading, tenant, &large));
+    leading.agents.entry(3).or_default().cut_short = Some(2);
     leading.connect(3);
 
     // That relay dies after the first of two batches.
@@ -84,6 +85,7 @@ fn a_lagging_relay_takes_away_no_tenant_that_it_has_yet_to_hear_of() {
     leading.disconnect(3);
     lagging.disconnect(3);
     write(leading);
+    leading.agents.entry(3).or_default().cut_short = Some(2);
     leading.connect(3);
     lagging.agents.insert(3, leading.agents.remove(&3).unwrap());
     let held = lagging.agents[&3].follower.held().clone();

@@ -38,7 +38,7 @@ fn placement_that_a_host_has_not_asked_for_reaches_it_merged_and_within_a_second
 }
 
 #[test]
-fn an_edit_takes_the_placement_along_and_one_over_the_budget_waits_only_for_the_round() {
+fn an_edit_takes_the_placement_along_and_one_over_the_budget_waits_for_the_price_of_one_fan_out() {
     let mut rig = large_tenant();
     rig.write(TENANT, 100, Some(Object::Port(port(100, 2))));
     add_rule(&mut rig, 0);
@@ -46,8 +46,35 @@ fn an_edit_takes_the_placement_along_and_one_over_the_budget_waits_only_for_the_
     (1..40).for_each(|n| add_rule(&mut rig, n));
     rig.write(TENANT, 101, Some(Object::Port(port(101, 2))));
     assert!(!rig.current(TENANT).contains(&BYSTANDER));
-    rig.pass(220);
-    assert_eq!(progress(&rig).applied, rig.revision);
+    rig.pass(20);
+    assert!((2..=HOSTS).all(|host| rig.current(TENANT).contains(&host)));
+}
+
+#[test]
+fn edits_at_any_rate_reach_all_hosts_within_two_ticks_and_wake_them_no_more_for_being_many() {
+    for per_tick in [1, 2, 20] {
+        let (mut rig, mut versions) = (large_tenant(), Vec::new());
+        let before = rig.agents[&BYSTANDER].batches;
+        for tick in 0..200 {
+            (0..per_tick).for_each(|n| add_rule(&mut rig, tick * per_tick + n));
+            versions.push(rig.versions[&TENANT]);
+            rig.pass(20);
+            let held = |n| rig.agents[&n].follower.held().get(&TENANT);
+            assert!((2..=HOSTS).all(|n| held(n) >= versions.iter().nth_back(1)), "{per_tick}");
+        }
+        assert!(rig.agents[&BYSTANDER].batches - before <= 4 * 60, "{per_tick}");
+    }
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_its_turn_in_a_storm_of_placement() {
+    let mut rig = large_tenant();
+    add_rule(&mut rig, 0);
+    (100..600).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 999)))));
+    rig.agents.values_mut().for_each(|agent| agent.mute = true);
+    rig.fanout.hurry(rig.revision, rig.now);
+    rig.write(TENANT, 1_000, None);
+    assert!((2..=HOSTS).all(|host| rig.current(TENANT).contains(&host)));
 }
 
 #[test]

@@ -145,22 +145,16 @@ fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
 }
 
 #[test]
-fn a_confirmation_comes_with_the_next_batch_and_at_once_for_the_last_release() {
-    for is_old in [false, true] {
-        let mut rig = Rig::new(2);
-        rig.agents.get_mut(&2).unwrap().is_old = is_old;
-        rig.connect(2);
-        let batches = rig.agents[&2].batches;
-        let want = Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(7) };
-        rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
-        for ms in [20, 600] {
-            rig.pass(ms);
-            assert_eq!(rig.agents[&2].batches, batches + usize::from(is_old));
-            assert_eq!(rig.agents[&2].echo == 7, is_old);
-        }
-        rig.pass(500);
-        assert_eq!(rig.agents[&2].echo, 7);
-    }
+fn a_confirmation_comes_with_the_next_batch() {
+    let mut rig = Rig::new(2);
+    rig.connect(2);
+    let batches = rig.agents[&2].batches;
+    let want = Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(7) };
+    rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
+    rig.pass(620);
+    assert_eq!((rig.agents[&2].batches, rig.agents[&2].echo), (batches, 0));
+    rig.pass(500);
+    assert_eq!(rig.agents[&2].echo, 7);
 }
 
 fn rule(id: u64) -> (u64, Option<Object>) {
@@ -256,8 +250,9 @@ fn a_storm_goes_to_16_hosts_at_a_time_and_silent_ones_soon_give_up_their_places(
         let mut rig = large_tenant();
         (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 999)))));
         rig.agents.values_mut().for_each(|agent| agent.mute = mute);
-        rig.write(TENANT, 200, rule(200).1);
-        assert_eq!(rig.current(TENANT).len(), at_once);
+        rig.fanout.hurry(rig.revision, rig.now);
+        rig.pump();
+        assert_eq!(rig.current(TENANT).iter().filter(|n| **n != GATEWAY).count(), at_once);
         rig.pass(60);
         assert!(rig.current(TENANT).len() >= 49);
     }

@@ -45,19 +45,3 @@ fn an_agent_that_a_restore_has_erased_is_refused_and_named_unless_the_store_is_j
         assert_eq!(named, Vec::from_iter((!is_wiped).then(|| GATEWAY.to_string())));
     }
 }
-
-/// It can reboot onto an old disk, and be vouched for by another that is behind.
-#[test]
-fn a_gateway_of_the_last_release_counts_only_for_what_is_on_every_disk() {
-    let mut rig = Rig::new(2);
-    let confirmed =
-        |rig: &Rig| rig.fanout.progress(&mut Presence::default(), rig.now).gateways[0].1;
-    assert_eq!(confirmed(&rig), rig.revision);
-    rig.agents.get_mut(&GATEWAY).unwrap().is_old = true;
-    rig.connect(GATEWAY);
-    assert_eq!(confirmed(&rig), Revision::ZERO);
-    for (said, counts) in [(Revision(1), Revision(1)), (Revision(u64::MAX), rig.revision)] {
-        rig.fanout.on_every_disk(rig.agents[&GATEWAY].stream.unwrap(), said);
-        assert_eq!(confirmed(&rig), counts);
-    }
-}

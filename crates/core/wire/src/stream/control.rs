@@ -129,7 +129,7 @@ pub struct Progress {
     /// If some of them support a newer one: the names of a few that do not.
     #[schema(8)]
     pub held_back_by: Vec<String>,
-    /// `gateways` count only up to this. Only a relay of release 0.2.0 says less than `revision`.
+    /// The same as `revision`. An API server of release 0.4.0 counts `gateways` only up to this.
     #[schema(9)]
     pub on_every_disk: Revision,
     /// The ports that were placed up to `revision` wait for no agent here. But in these tenants that

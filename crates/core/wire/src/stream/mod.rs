@@ -20,8 +20,8 @@ pub use id_set::IdSet;
 pub use probe::{RelayCall, RelayProbe};
 pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 
-/// The longest message from a relay, which is all that its length can say. A relay splits its batches far
-/// below this, but never a tenant's update.
+/// The longest message from a relay, which is all that its length can say. Only an agent that
+/// takes no [parts](ToAgent::Part) is sent long ones.
 pub const MAX_DOWN_BYTES: usize = u32::MAX as usize - PREFIX_BYTES;
 
 /// The longest message to a relay.

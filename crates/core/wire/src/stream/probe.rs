@@ -23,7 +23,7 @@ pub struct RelayProbe {
     pub stale_ms: u32,
     /// It is being kept from its core.
     pub is_starved: bool,
-    /// No API server hears its reports. Release 0.2.0 reads this as starved.
+    /// No API server hears its reports.
     pub lacks_api: bool,
     /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
     /// relay falls behind.
