@@ -241,7 +241,7 @@ fn expect_to_fail(seed: u64, bug: &str) {
 
 #[test]
 fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
-    expect_to_fail(5_000_023_000_125, "a-repeated-syn-from-a-second-port");
+    run(5_000_023_000_125);
 }
 
 #[test]
