@@ -235,4 +235,17 @@ fn each_record_that_would_stop_a_rollback_is_named() {
     on_store(&cloud, "restore backup --replace --epoch 1000 --fleet fleet.json --retire");
     on_store(&cloud, "check-rollback 0.4.0");
     try_on_store(&cloud, "check-rollback 0.3.0").expect(2, &["0.4.0"]);
+
+    let cloud = Cloud::up(CLUSTER);
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "cable"});
+    let network = cloud.create("network", flat);
+    cloud.create("subnet", json!({"network_id": network, "cidr": "10.0.0.0/24", "ip_version": 4}));
+    let vip = json!([{"ip_address": "10.0.0.100"}]);
+    cloud.create("port", json!({"network_id": network, "project_id": "other", "fixed_ips": vip}));
+    on_store(&cloud, "check-rollback 0.4.0");
+    let amphora =
+        cloud.create("port", json!({"network_id": network, "allowed_address_pairs": vip}));
+    let machine = json!({"network_id": network, "port_security_enabled": false, "binding:vnic_type": "direct"});
+    let words = [&amphora, "borrowed", &cloud.create("port", machine), "hardware"];
+    try_on_store(&cloud, "check-rollback 0.4.0").expect(1, &words);
 }

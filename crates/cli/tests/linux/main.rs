@@ -50,6 +50,7 @@ mod routers;
 mod runs;
 mod sealed;
 mod segments;
+mod services;
 mod sharing;
 mod spoofing;
 mod stalls;

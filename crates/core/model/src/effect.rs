@@ -124,6 +124,7 @@ impl Object {
                     fixed_ips,
                     groups,
                     address_pairs,
+                    borrowed,
                     binding,
                     // These never change, or not while it is bound.
                     network: _,
@@ -149,6 +150,7 @@ impl Object {
                     && (new.community.is_none() || *community == new.community)
                     && !loses(fixed_ips, &new.fixed_ips)
                     && !loses(groups, &new.groups)
+                    && !loses(borrowed, &new.borrowed)
                     && !loses(address_pairs, &new.address_pairs);
                 Some(!keeps_all)
             }

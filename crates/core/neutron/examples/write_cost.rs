@@ -29,7 +29,7 @@ struct Api {
 
 impl Api {
     fn send(&mut self, method: &str, path: &str, query: &str, body: Value) -> Vec<u8> {
-        let caller = Caller { project: "big".into(), role: Role::Admin };
+        let caller = Caller::new("big", Role::Admin);
         let (path, body) = (format!("/v2.0/{path}"), body.to_string());
         let request = Request::parse(caller, method, &path, query, body.as_bytes(), None).unwrap();
         if !request.is_write() {
@@ -53,7 +53,7 @@ impl Api {
     /// Microseconds for each boot.
     fn storm(&mut self, networks: &[String]) -> f64 {
         let parse = |(n, network): (usize, &String)| {
-            let caller = Caller { project: "big".into(), role: Role::Admin };
+            let caller = Caller::new("big", Role::Admin);
             let mut port = vm(network);
             port["device_id"] = format!("server-{n}").into();
             let body = json!({"port": port}).to_string();

@@ -67,8 +67,13 @@ impl Draft {
 
     /// What [`touched`](Self::touched) ids held before their writes, from position `from` on.
     pub fn replaced(&self, from: usize) -> impl Iterator<Item = (Id, &Resource)> {
+        self.written(from).filter_map(|(id, old)| Some((id, old?)))
+    }
+
+    /// The same, with the ids that held nothing.
+    pub fn written(&self, from: usize) -> impl Iterator<Item = (Id, Option<&Resource>)> {
         let log = self.touched[from..].iter().zip(&self.replaced[from..]);
-        log.filter_map(|(&id, entry)| Some((id, entry.as_deref()?.resource())))
+        log.map(|(&id, entry)| (id, entry.as_deref().map(|it| it.resource())))
     }
 
     /// Carries out a write whose [`Request::target`] is this tenant.

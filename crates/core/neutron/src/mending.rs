@@ -119,5 +119,5 @@ pub fn mark_lender(edit: &mut Edit<'_>) -> Result<()> {
 
 /// So that the project's quotas hold.
 fn member_of(tenant: &Tenant) -> Caller {
-    Caller { project: tenant.head().project.clone(), role: Role::Member }
+    Caller::new(tenant.head().project.clone(), Role::Member)
 }

@@ -170,8 +170,7 @@ impl Guard<'_> {
     /// Only the network's owner passes on the packets of routers and of other projects. None needs that within one subnet.
     fn may_forward(self, source: IpAddr, destination: IpAddr) -> bool {
         let (tenant, network) = (self.view.tenant, self.port.network());
-        let is_anothers =
-            self.ports.project_of(network, source).is_some_and(|it| it != self.port.project());
+        let is_anothers = self.ports.is_anothers(self.port, source);
         match self.is_guests() {
             true => !is_anothers && tenant.interfaces.with_address(network, source).is_none(),
             false => {

@@ -112,6 +112,35 @@ fn an_unbound_port_lends_its_addresses_only_within_its_project() {
 }
 
 #[test]
+fn a_borrowed_address_and_its_floating_ip_fail_over_between_its_borrowers_alone() {
+    for (lender, service) in [(RED, GREEN), (BLUE, GREEN), (GREEN, RED)] {
+        let mut world = World::new();
+        let client = world.vm_of(lender, 0, "10.0.0.5");
+        let [master, backup, other] = [(1, "10.0.0.6"), (2, "10.0.0.7"), (2, "10.0.0.8")]
+            .map(|it| world.vm_of(service, it.0, it.1));
+        let vip = reserve(&mut world, "10.0.0.100", "198.19.0.9");
+        world.edit(|cloud| cloud.detail(vip).guest = lender);
+        [master, backup, other]
+            .into_iter()
+            .for_each(|it| world.add_pair(it, "10.0.0.100/32", None));
+        for vm in [master, backup] {
+            world.edit(|cloud| cloud.port(vm).borrowed = vec![ip("10.0.0.100").into()]);
+        }
+        for (speaker, holder) in [(master, master), (backup, backup), (other, backup)] {
+            let [mac, holders] = [speaker, holder].map(|it| world.mac(it));
+            announce(&mut world, speaker, "10.0.0.100", mac);
+            assert_eq!(world.ask(client, "10.0.0.100"), Some(holders));
+            let frame = udp_frame((mac, world.mac(client)), "10.0.0.100:7", "10.0.0.5:9", b"");
+            assert_eq!(world.emit(speaker, &frame) == [client], speaker != other);
+            world.forget_frames();
+            let packet = world.packet(Party::Outside, "198.19.0.9:80", Kind::Udp);
+            world.inject(Party::Outside, &packet.bytes());
+            assert_eq!(world.arrival().map(|it| it.0), Some(holder.into()));
+        }
+    }
+}
+
+#[test]
 fn a_pair_with_a_bound_ports_mac_gets_only_the_frames_for_its_own_address() {
     let mut world = World::new();
     let [older, client] = [(0, "10.0.0.5"), (1, "10.0.0.6")].map(|it| world.vm(it.0, it.1));

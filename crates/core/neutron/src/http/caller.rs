@@ -9,6 +9,8 @@ pub struct Caller {
     pub project: String,
     /// The strongest role that it carries.
     pub role: Role,
+    /// It is an admin of the kind that Neutron has, as OpenStack's services are, and not merely the operator.
+    pub is_service: bool,
 }
 
 /// What a caller may do, weakest first.
@@ -23,6 +25,11 @@ pub enum Role {
 }
 
 impl Caller {
+    /// One that is no service.
+    pub fn new(project: impl Into<String>, role: Role) -> Self {
+        Self { project: project.into(), role, is_service: false }
+    }
+
     pub(crate) fn is_admin(&self) -> bool {
         self.role == Role::Admin
     }

@@ -17,6 +17,7 @@ const DISPENSABLE: &[&str] = &[
     "binding:vnic_type",
     "binding:profile",
     "provider",
+    "segments",
     "dns_name",
     "dns_domain",
     "dns_nameservers",

@@ -36,7 +36,7 @@ pub(super) fn settle(edit: &mut Edit<'_>) -> Result<()> {
 }
 
 pub(super) fn caller(batch: &Batch<'_>) -> Caller {
-    Caller { project: batch.project.clone(), role: Role::Admin }
+    Caller::new(batch.project.clone(), Role::Admin)
 }
 
 pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<()> {

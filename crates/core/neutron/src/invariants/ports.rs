@@ -5,11 +5,16 @@ use meshgate_model::Id;
 use crate::{
     Edit, Error, Resource,
     http::Result,
-    resources::{logs, ports::restored},
+    resources::{
+        logs,
+        ports::{hardware, loans, restored},
+    },
     state::{Port, Stored},
 };
 
 pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()> {
+    follow_loans(edit, id, old);
+    hardware::check(edit, id, old)?;
     let old = old.and_then(Port::of);
     let Some(new) = edit.get::<Port>(id) else {
         if old.is_some() {
@@ -25,6 +30,17 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
         restored::check_first_binding(edit, new)?;
     }
     Ok(())
+}
+
+/// A load balancer puts its port to use, and need not change that.
+fn follow_loans(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
+    match (old, edit.resource(id)) {
+        (Some(Resource::Port(old)), _) => loans::follow(edit, id, old),
+        (None, Some(Resource::Balancer(it))) if let Ok(port) = edit.copy(it.object.port) => {
+            loans::follow(edit, it.object.port, &port)
+        }
+        _ => {}
+    }
 }
 
 fn is_limited_interface(Port { object, .. }: &Port) -> bool {

@@ -96,6 +96,7 @@ fn shown_of(port: &Port) -> impl PartialEq {
             &port.active,
             &port.inactive,
             &port.failed_host,
+            port.hardware,
             it.binding.is_some(),
             it.prepared.is_some(),
         ),

@@ -41,6 +41,7 @@ pub static NETWORKS: Collection = Collection {
         "provider:physical_network",
         "provider:segmentation_id",
         "router:external",
+        "segments",
         "shared",
     ],
     computed: &["availability_zones", "status", "subnets"],

@@ -11,13 +11,14 @@ use serde_json::{Value, json};
 use super::Call;
 use crate::{
     Caller, Cloud, Edit, Error, Guard, Reusable, Tenant,
-    http::{Field, Result},
+    http::{Field, Fields, Result},
     state::{Key, Network, Provider},
 };
 
 const TYPE: &str = "provider:network_type";
 const PHYSICAL: &str = "provider:physical_network";
 const SEGMENT: &str = "provider:segmentation_id";
+const NAMES: [&str; 3] = [TYPE, PHYSICAL, SEGMENT];
 
 /// The type of a network that names none, as with OVN.
 const OVERLAY: &str = "geneve";
@@ -31,23 +32,43 @@ const MAX_VLAN: u32 = 4094;
 
 /// Applies a create or an update, after its `router:external`.
 pub fn assign(edit: &mut Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) -> Result<()> {
-    let given = |name| call.fields.given(name).filter(|field| field.value != "");
-    if [TYPE, PHYSICAL, SEGMENT].into_iter().any(|name| given(name).is_some()) {
+    let attributes @ [kind, physical, segment] = given_attributes(call.fields)?;
+    if attributes.iter().any(Option::is_some) {
         call.caller.require_admin("Setting a provider attribute")?;
-        let (kind, physical, segment) = (given(TYPE), given(PHYSICAL), given(SEGMENT));
         if edit.resource(id).is_none() {
             network.provider = Some(read(edit, kind, physical, segment)?);
         } else {
             let shown = show(network);
-            let differs =
-                |it: &Field<'_>| Field { value: &shown[it.name], ..*it }.shown() != it.shown();
-            if let Some(field) = [kind, physical, segment].into_iter().flatten().find(differs) {
+            let differs = |(name, it): &(&str, Field<'_>)| {
+                Field { value: &shown[*name], ..*it }.shown() != it.shown()
+            };
+            let mut given =
+                NAMES.into_iter().zip(attributes).filter_map(|(name, it)| Some((name, it?)));
+            if let Some((_, field)) = given.find(differs) {
                 return Err(field.invalid("It can be given only at creation"));
             }
         }
     }
     place(edit, id, network, call.caller)?;
     assign_default(edit, id, network, call)
+}
+
+/// The type, the physical network and the segment's id. A list of one segment is another way to give them.
+fn given_attributes(fields: Fields<'_>) -> Result<[Option<Field<'_>>; 3]> {
+    let plain = NAMES.map(|name| fields.given(name).filter(|it| it.value != ""));
+    let Some(list) = fields.given("segments") else { return Ok(plain) };
+    match list.list(usize::MAX, |it| it.object(&NAMES))?[..] {
+        [] => Ok(plain),
+        _ if plain.iter().any(Option::is_some) => Err(list
+            .invalid("Give either segments or the provider attributes")
+            .named("SegmentsSetInConjunctionWithProviders")),
+        [segment] => {
+            // Terraform writes an id that is left out as 0.
+            let given = |name| segment.given(name).filter(|it| it.value != "" && it.value != 0);
+            Ok([Some(segment.require(TYPE)?), given(PHYSICAL), given(SEGMENT)])
+        }
+        _ => Err(list.invalid("A network has one segment. Make a network for each")),
+    }
 }
 
 /// One at random, so that machines on the wire seldom find their VLAN in another project.

@@ -11,7 +11,7 @@ use super::{
     route::{Item, Route},
 };
 use crate::{
-    Cloud, Resource, Tenant,
+    Caller, Cloud, Resource, Tenant,
     access::{Operation, authorize},
     directory,
     http::{Fields, Method},
@@ -121,7 +121,7 @@ impl Request {
         let project = match named_project(fields).ok()?.filter(|_| self.caller.is_admin()) {
             Some(project) => project,
             None if self.caller.is_admin()
-                && !is_admins_own(&cloud.tenant(target)?, of, fields) =>
+                && !is_admins_own(&self.caller, &cloud.tenant(target)?, of, fields) =>
             {
                 return None;
             }
@@ -171,9 +171,15 @@ impl Request {
 }
 
 /// Whether what an admin makes without naming a project is its own project's. Otherwise it is its parent's.
-pub(super) fn is_admins_own(holder: &Tenant, of: &Collection, fields: Fields<'_>) -> bool {
+pub(super) fn is_admins_own(
+    caller: &Caller,
+    holder: &Tenant,
+    of: &Collection,
+    fields: Fields<'_>,
+) -> bool {
     let network = || network_of(holder, directory::locate_in(holder, parent(of, fields)?)?);
     of.kind == Kind::Policy
+        || of.kind == Kind::Port && caller.is_service
         || matches!(of.kind, Kind::Port | Kind::Balancer)
             && network().is_some_and(|it| rbac::has_any(holder, it))
 }

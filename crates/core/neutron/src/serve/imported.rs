@@ -17,7 +17,7 @@ impl Request {
         {
             return Err(Error::invalid("project", "It is empty or too long"));
         }
-        let caller = Caller { project: batch.project.clone(), role: Role::Admin };
+        let caller = Caller::new(batch.project.clone(), Role::Admin);
         Ok(Self::internal(caller, Route::Import(Arc::new(batch))))
     }
 

@@ -302,7 +302,7 @@ mod tests {
     use super::*;
 
     fn parse(method: &str, path: &str, body: &str) -> Request {
-        let caller = Caller { project: "a".into(), role: Role::Member };
+        let caller = Caller::new("a", Role::Member);
         Request::parse(caller, method, path, "", body.as_bytes(), None).unwrap()
     }
 

@@ -296,7 +296,9 @@ fn other_project<'a>(edit: &Edit<'_>, of: &Collection, call: Call<'a>) -> Result
                  request requires admin privileges",
             ));
         }
-        None if caller.is_admin() && !crossing::is_admins_own(edit, of, fields) => return Ok(None),
+        None if caller.is_admin() && !crossing::is_admins_own(caller, edit, of, fields) => {
+            return Ok(None);
+        }
         None => &caller.project,
     };
     // An admin may name an object of a tenant that does not exist; the lookup of that object says so.

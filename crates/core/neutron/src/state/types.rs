@@ -304,6 +304,9 @@ pub struct Port {
     /// The addresses in a guest project's DHCP options that were not that project's own when it named them.
     #[schema(66)]
     pub others_servers: Vec<super::NamedServer>,
+    /// Its `binding:vnic_type`, unless that is `normal`. Such a port's bindings are only names: to hosts it is unbound.
+    #[schema(1001, must_understand)]
+    pub hardware: Option<Hardware>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -312,7 +315,12 @@ pub struct Port {
 impl Port {
     /// Whether it has a binding, active or not. Its guest may run under either.
     pub(crate) fn has_any_binding(&self) -> bool {
-        self.object.binding.is_some() || !self.inactive.is_empty()
+        self.object.binding.is_some() || !self.inactive.is_empty() || self.is_bound_hardware()
+    }
+
+    /// Whether a machine uses it whose packets pass no agent.
+    pub fn is_bound_hardware(&self) -> bool {
+        self.hardware.is_some() && !self.active.host.is_empty()
     }
 
     /// Whether it should have NAT ranges. A guest may run on without a binding, and be bound again.
@@ -335,6 +343,18 @@ impl Port {
     pub fn place(&mut self, version: Version) {
         (self.placed_at, self.detail_mut().placement) = (version, version);
     }
+}
+
+/// A NIC that is on a physical network by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub enum Hardware {
+    /// A physical machine's.
+    #[schema(1)]
+    BareMetal,
+    /// An SR-IOV function that a VM has for itself.
+    #[schema(2)]
+    Direct,
 }
 
 /// A port's firewall and anti-spoofing settings.

@@ -166,7 +166,11 @@ fn check_ports(tenant: &Tenant) {
         }
         assert!(object.groups.iter().all(|&id| is_group(tenant, id)));
         assert!(object.port_security || object.groups.is_empty());
-        assert_eq!(object.binding.is_none(), port.active.host.is_empty());
+        assert_eq!(
+            object.binding.is_none(),
+            port.active.host.is_empty() || port.hardware.is_some()
+        );
+        assert!(object.borrowed.iter().all(|it| port.paired().contains(it)));
         if let Some(router) = object.router {
             assert!(tenant.get::<Router>(router).is_some() && object.placed_on().count() == 0);
         }

@@ -80,7 +80,7 @@ fn a_write_keeps_one_old_copy_of_what_it_edits_many_times() {
     let rule = |n| json!({"security_group_id": group, "direction": "ingress", "protocol": n});
     let body =
         json!({"security_group_rules": (101..=200).map(rule).collect::<Vec<_>>()}).to_string();
-    let caller = Caller { project: "alice".into(), role: Role::Member };
+    let caller = Caller::new("alice", Role::Member);
     let mut draft = Draft::begin(
         api.cloud.tenants[&meshgate_model::TenantId::of_project("alice")].clone(),
         Default::default(),

@@ -37,7 +37,7 @@ impl Api {
             public: String::new(),
             change: None,
             if_match: None,
-            caller: Caller { project: "admin".into(), role: Role::Admin },
+            caller: Caller::new("admin", Role::Admin),
         };
         api.public = api.create("network", json!({"name": "public", "router:external": true}));
         api.subnet(&api.public.clone(), "198.18.0.0/15");
@@ -45,14 +45,14 @@ impl Api {
         api
     }
 
-    /// `admin` is an admin, `auditor` a reader in `alice`, and any other name a member.
+    /// `admin` is an admin, `octavia` a service, `auditor` a reader in `alice`, and any other name a member.
     pub fn sign_in(&mut self, name: &str) -> &mut Self {
         let (project, role) = match name {
-            "admin" => (name, Role::Admin),
+            "admin" | "octavia" => (name, Role::Admin),
             "auditor" => ("alice", Role::Reader),
             _ => (name, Role::Member),
         };
-        self.caller = Caller { project: project.into(), role };
+        self.caller = Caller { is_service: name == "octavia", ..Caller::new(project, role) };
         self
     }
 

@@ -115,7 +115,7 @@ fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
         (Role::Reader, "ports", "device_id=vm", false),
         (Role::Admin, &format!("ports/{port}"), "", false),
     ] {
-        let caller = Caller { project: "alice".into(), role };
+        let caller = Caller::new("alice", role);
         let request = Request::parse(caller, "GET", &format!("/v2.0/{path}"), query, &[], None);
         assert_eq!(is_costly(&request.unwrap(), &api.cloud), expected, "{path}?{query}");
     }
@@ -130,7 +130,7 @@ fn a_repeated_filter_does_not_make_a_large_list_look_small() {
     api.ok("POST ports", json!({"ports": vec![port("many"); 200]}));
     for filter in ["name", "device_id"] {
         let query = format!("{filter}=one&").repeat(100) + &format!("{filter}=many");
-        let caller = Caller { project: "alice".into(), role: Role::Reader };
+        let caller = Caller::new("alice", Role::Reader);
         let request = Request::parse(caller, "GET", "/v2.0/ports", &query, &[], None);
         assert!(is_costly(&request.unwrap(), &api.cloud), "{filter}");
     }
@@ -143,7 +143,7 @@ fn a_list_with_hundreds_of_filters_is_costly() {
     let network = api.create("network", json!({}));
     api.ok("POST ports", json!({"ports": vec![json!({"network_id": network}); 50]}));
     let is_costly = |filters| {
-        let caller = Caller { project: "alice".into(), role: Role::Member };
+        let caller = Caller::new("alice", Role::Member);
         let query = "fixed_ips=ip_address_substr=7&".repeat(filters);
         is_costly(
             &Request::parse(caller, "GET", "/v2.0/ports", &query, &[], None).unwrap(),

@@ -1,14 +1,18 @@
 //! Events that are saved in the same transaction as the write that causes them, and deleted once
 //! Nova has them. Nothing else would tell a server that starts later of a port that is gone.
 //!
-//! Creating or binding a port saves none, so a boot costs the store nothing more.
+//! Creating or binding a VM's port saves none, so a boot costs the store nothing more. No host reports
+//! a port of hardware, so that one counts as plugged as soon as it is bound.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{
     Change, GlobalWrite, Id, KEY_OVERHEAD_BYTES, ObjectRef, TenantId, Transaction, Version,
 };
-use meshgate_neutron::{Resource, Tenant, state::Port};
+use meshgate_neutron::{
+    Resource, Tenant,
+    state::{HostBinding, Port, Stored},
+};
 use meshgate_schema::Schema;
 use uuid::Uuid;
 
@@ -48,17 +52,39 @@ pub(crate) type Caused = (EventName, Option<Uuid>);
 
 /// What a write that replaced `old` has to tell Nova. It is asked for each write, since a batch may
 /// give a port its server and then delete it.
-pub(crate) fn caused_by(id: Id, old: &Resource, after: &Tenant) -> Option<(SavedKey, Caused)> {
-    let Resource::Port(old) = old else { return None };
-    let server = server_of(old)?;
-    let name = match after.get::<Port>(id) {
-        None => EventName::Deleted,
-        Some(new) if server_of(new) == Some(server) && cached(new) != cached(old) => {
-            EventName::Changed
-        }
-        Some(_) => return None,
+pub(crate) fn caused_by(
+    id: Id,
+    old: Option<&Resource>,
+    after: &Tenant,
+) -> Option<(SavedKey, Caused)> {
+    let (old, new) = (old.and_then(Port::of), after.get::<Port>(id));
+    let event = |name, port: &Port| {
+        Some(((after.object_ref(id), server_of(port)?), (name, port.common.imported)))
     };
-    Some(((after.object_ref(id), server), (name, old.common.imported)))
+    match (old, new) {
+        (_, Some(new)) if new.is_bound_hardware() && is_plugged_anew(old, new) => {
+            event(EventName::Plugged, new)
+        }
+        (Some(old), None) => event(EventName::Deleted, old),
+        (Some(old), Some(new)) if server_of(new) == server_of(old) => match () {
+            () if old.is_bound_hardware() && !new.is_bound_hardware() => {
+                event(EventName::Unplugged, old)
+            }
+            () if cached(new) != cached(old) => event(EventName::Changed, old),
+            () => None,
+        },
+        _ => None,
+    }
+}
+
+/// Whether a port of hardware has another server, another host, or a new binding for a migration.
+fn is_plugged_anew(old: Option<&Port>, new: &Port) -> bool {
+    old.is_none_or(|old| {
+        let is_new = |it: &HostBinding| old.inactive.iter().all(|had| had.host != it.host);
+        server_of(old) != server_of(new)
+            || old.active.host != new.active.host
+            || new.inactive.iter().any(is_new)
+    })
 }
 
 /// The writes that save a change's events, as far as its tenant has room for them.

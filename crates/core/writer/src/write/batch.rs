@@ -154,7 +154,7 @@ impl<'a> Batch<'a> {
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         // Nova would unplug a NIC that Neutron still serves. Of a real change, Neutron has told it.
         if !matches!(&write.work, Work::Request(it) if it.is_import()) {
-            self.events.extend(self.draft.replaced(touched).filter_map(event));
+            self.events.extend(self.draft.written(touched).filter_map(event));
         }
         self.addresses.note_releases(&self.draft, touched);
         let written = &self.draft.touched()[touched..];

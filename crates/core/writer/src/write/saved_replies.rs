@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn digests_change_only_with_the_format() {
-        let caller = Caller { project: "red".into(), role: Role::Member };
+        let caller = Caller::new("red", Role::Member);
         let key = IdempotencyKey::new(b"key", &caller, "POST", "/v2.0/ports", b"{}");
         let digests = (u128::from_le_bytes(key.digest), u64::from_le_bytes(key.request));
         assert_eq!(

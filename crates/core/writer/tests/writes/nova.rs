@@ -234,6 +234,29 @@ fn nova_hears_of_changes_to_what_it_caches() {
 }
 
 #[test]
+fn nova_hears_of_a_port_of_hardware_as_soon_as_it_is_bound() {
+    let mut vm = Vm::running();
+    vm.progress(Progress { format: meshgate_model::Format::FIFTH, ..Progress::default() });
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "cable", "port_security_enabled": false});
+    let network = vm.rig.make("admin", "network", flat);
+    let mut port = json!({"network_id": network, "binding:vnic_type": "direct", "device_id": SERVER, "device_owner": "compute:nova"});
+    vm.path = format!("ports/{}", vm.rig.make("admin", "port", port.clone()));
+    assert_eq!(vm.told(), NOTHING);
+    vm.edit(json!({"binding:host_id": "node"}));
+    assert_eq!(vm.told(), [Plugged]);
+    vm.edit(json!({"binding:host_id": "node", "name": "other"}));
+    assert_eq!(vm.told(), NOTHING);
+    let bindings = format!("{}/bindings", vm.path);
+    vm.rig.call("admin", "POST", &bindings, json!({"binding": {"host": "next"}}));
+    assert_eq!(vm.told(), [Plugged]);
+    vm.edit(json!({"binding:host_id": ""}));
+    assert_eq!(vm.told(), [Unplugged]);
+    port["binding:host_id"] = json!("node");
+    vm.rig.make("admin", "port", port);
+    assert_eq!((vm.told(), vm.saved_events()), (vec![Plugged], 0));
+}
+
+#[test]
 fn a_deletion_outlives_the_server_that_saved_it() {
     let mut vm = Vm::running();
     vm.rig.call("a", "DELETE", &vm.path, Value::Null);

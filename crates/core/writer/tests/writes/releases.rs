@@ -100,6 +100,25 @@ fn a_private_address_stays_with_its_project_until_its_host_has_the_release() {
 }
 
 #[test]
+fn a_lent_address_has_no_next_port_until_the_borrowers_host_knows_that_the_loan_is_over() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = &json!("10.0.0.100");
+    let vip = run(rig, port("red", network, Some(address))).1;
+    let amphora = json!({"project_id": "admin", "network_id": network, "binding:host_id": "host-0", "allowed_address_pairs": [{"ip_address": address}]});
+    assert_eq!(run(rig, post("admin", "port", amphora)).0, 201);
+    hear(rig, &BOTH);
+    delete(rig, "port", &vip);
+    hear(rig, &OTHER);
+    for project in ["red", "green"] {
+        let (status, refusal) = run(rig, port(project, network, Some(address)));
+        assert!(status == 409 && refusal.to_string().contains("host-0"), "{refusal}");
+    }
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, port("green", network, Some(address))).0, 201);
+}
+
+#[test]
 fn a_request_for_an_address_waits_for_a_host_that_is_connected() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());

@@ -34,7 +34,7 @@ pub struct Rig {
 
 pub fn caller(project: &str) -> Caller {
     let role = if project == "admin" { Role::Admin } else { Role::Member };
-    Caller { project: project.into(), role }
+    Caller::new(project, role)
 }
 
 pub fn write(project: &str, method: &str, path: &str, body: Value, key: Option<&str>) -> Write {

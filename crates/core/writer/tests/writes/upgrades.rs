@@ -2,9 +2,10 @@
 
 use meshgate_model::{Format, Formats, Host, HostRole, Transaction};
 use meshgate_wire::stream::Progress;
-use meshgate_writer::Work;
+use meshgate_writer::{Work, Write};
+use serde_json::json;
 
-use crate::rig::{AGENTS, Rig, plain};
+use crate::rig::{AGENTS, Rig, plain, write};
 
 const NEWEST: Format = Formats::SUPPORTED.newest;
 const OLDEST: Format = Formats::SUPPORTED.oldest;
@@ -14,6 +15,21 @@ fn report(rig: &mut Rig, relay: usize, format: Format, agents: &[&str], came: bo
     let presence = agents.iter().map(|name| (rig.agent(name), came)).collect();
     let progress = Progress { format, presence, ..Progress::default() };
     rig.servers[0].cache.on_progress(relay, &progress, rig.now);
+}
+
+/// Asks for a port of hardware, which came with format 5.
+fn request(rig: &mut Rig) -> Write {
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "cable", "port_security_enabled": false});
+    let known = rig.get("admin", "networks?provider:physical_network=cable");
+    let network =
+        known[0]["id"].as_str().map_or_else(|| rig.make("admin", "network", flat), Into::into);
+    let port = json!({"port": {"network_id": network, "binding:vnic_type": "baremetal"}});
+    write("admin", "POST", "ports", port, None)
+}
+
+fn use_feature(rig: &mut Rig) -> u16 {
+    let request = request(rig);
+    rig.run(0, request).response.status
 }
 
 fn upgrade(rig: &Rig) -> Option<(Format, &str)> {
@@ -44,9 +60,10 @@ fn without_the_old_host() -> Rig {
 #[test]
 fn an_old_host_holds_features_back_between_two_relays_until_it_is_upgraded() {
     let mut rig = without_the_old_host();
+    assert_eq!(use_feature(&mut rig), 409);
     assert_eq!(upgrade(&rig), Some((OLDEST, OLD_HOST)));
     report(&mut rig, 1, NEWEST, &[OLD_HOST], true);
-    assert_eq!(upgrade(&rig), None);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
 }
 
 #[test]
@@ -55,9 +72,9 @@ fn a_server_that_never_saw_the_old_host_waits_until_that_is_retired() {
     rig.keep_up();
     rig.servers[0] = rig.boot(0);
     report(&mut rig, 1, NEWEST, &AGENTS[1..], true);
-    assert_eq!(upgrade(&rig), Some((OLDEST, OLD_HOST)));
+    assert_eq!(use_feature(&mut rig), 409);
     rig.run(0, plain(Work::Remove { name: OLD_HOST.into(), force: false }));
-    assert_eq!(upgrade(&rig), None);
+    assert_eq!(use_feature(&mut rig), 201);
 }
 
 #[test]
@@ -69,7 +86,7 @@ fn a_host_that_dies_after_the_upgrade_holds_nothing_back() {
     rig.keep_up();
     rig.servers[0] = rig.boot(0);
     report(&mut rig, 0, NEWEST, &[], true);
-    assert_eq!(upgrade(&rig), None);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
 }
 
 #[test]
@@ -79,7 +96,7 @@ fn an_earlier_releases_host_that_is_down_throughout_is_taken_to_be_old() {
         replace_record(&mut rig, record);
         report(&mut rig, 0, NEWEST, &AGENTS[1..], true);
         rig.keep_up();
-        assert_eq!(upgrade(&rig), Some((OLDEST, OLD_HOST)));
+        assert_eq!((use_feature(&mut rig), upgrade(&rig)), (409, Some((OLDEST, OLD_HOST))));
     }
 }
 
@@ -90,11 +107,11 @@ fn the_store_is_raised_with_the_last_agent_and_lowered_by_a_rollback() {
     report(&mut rig, 0, NEWEST, &AGENTS, true);
     rig.keep_up();
     rig.servers[0] = rig.boot(0);
-    assert_eq!(upgrade(&rig), None);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
     report(&mut rig, 0, OLDEST, &[OLD_HOST], true);
     rig.keep_up();
     rig.servers[0] = rig.boot(0);
-    assert_eq!(upgrade(&rig), Some((OLDEST, OLD_HOST)));
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (409, Some((OLDEST, OLD_HOST))));
 }
 
 /// An older API server enrols it after a rollback, and leaves the record alone.
@@ -106,7 +123,25 @@ fn a_host_that_joins_during_an_upgrade_is_taken_to_be_old() {
     rig.run(0, plain(Work::Enrol(vec![host])));
     rig.servers[0] = rig.boot(0);
     report(&mut rig, 0, NEWEST, &AGENTS, true);
-    assert_eq!(upgrade(&rig), Some((OLDEST, "late")));
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (409, Some((OLDEST, "late"))));
     report(&mut rig, 0, NEWEST, &["late"], true);
-    assert_eq!(upgrade(&rig), None);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
+}
+
+#[test]
+fn a_server_that_has_heard_no_relay_goes_by_the_store() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    assert_eq!(use_feature(&mut rig), 201);
+    replace_record(&mut rig, None);
+    let request = request(&mut rig);
+    let number = rig.submit(0, request);
+    for _ in 0..5 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+    }
+    assert_eq!(rig.answer(number), None, "nobody knows the format");
+    report(&mut rig, 0, NEWEST, &AGENTS, true);
+    rig.poll(0);
+    rig.pass(50);
+    assert_eq!(rig.finish(0, number).response.status, 201);
 }

@@ -80,7 +80,7 @@ pub fn request(
     body: &Value,
     key: Option<usize>,
 ) -> Result<Write, String> {
-    request_as(Caller { project: project.into(), role: Role::Admin }, (method, path), body, key)
+    request_as(Caller::new(project, Role::Admin), (method, path), body, key)
 }
 
 /// A member's request for a port on another project's network. It is routed by `view`, where all is shared,
@@ -91,7 +91,7 @@ pub fn guests_request(
     key: Option<usize>,
     view: &View,
 ) -> Result<Write, String> {
-    let caller = Caller { project: project.into(), role: Role::Member };
+    let caller = Caller::new(project, Role::Member);
     let mut write = request_as(caller, ("POST", "ports"), body, key)?;
     if let Work::Request(request) = &mut write.work {
         with_context(view, |cloud| request.route_in(cloud, |_| false));

@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn a_project_keeps_its_floor_while_a_hundred_others_take_all_they_can() {
         let memory = Memory::new(512 << 20);
-        let member = |n: u32| Caller { project: n.to_string(), role: Role::Member };
+        let member = |n: u32| Caller::new(n.to_string(), Role::Member);
         let sizes = |n| (15..30).rev().map(move |bits| (member(n), 1 << bits));
         let held: Vec<_> = (0..100).flat_map(sizes).map(|(it, n)| memory.reserve(&it, n)).collect();
         assert!(memory.reserve(&member(100), FLOOR_BYTES).is_ok());

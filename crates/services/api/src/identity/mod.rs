@@ -63,14 +63,17 @@ impl Principal {
         let role = roles.iter().map(|name| name.role()).max()?;
         Some(Self {
             user: user.to_owned(),
-            caller: Caller { project: project.to_owned(), role },
+            caller: Caller {
+                is_service: roles.contains(&RoleName::Service),
+                ..Caller::new(project, role)
+            },
             is_operator: roles.iter().any(|it| matches!(it, RoleName::Operator | RoleName::Admin)),
         })
     }
 
     /// It sees what everybody may see, and changes nothing.
     fn without_project(user: &str) -> Self {
-        let caller = Caller { project: String::new(), role: Role::Reader };
+        let caller = Caller::new(String::new(), Role::Reader);
         Self { user: user.to_owned(), caller, is_operator: false }
     }
 }

@@ -35,7 +35,10 @@ pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
     for it in all.clone().into_iter().filter(|it| it.kind != "address_pair") {
         let address = it.private.unwrap_or(it.prefix.addr());
         let users = tenant.find::<Port>(Key::Paired(port.object.network, address));
-        let users = users.filter(|&(user, _)| user != id && tenant.project_of(user) == it.project);
+        let users = users.filter(|&(user, port)| {
+            user != id && tenant.project_of(user) == it.project
+                || port.object.borrowed.contains(&address)
+        });
         all.extend(users.map(|(user, port)| Assignment {
             kind: "virtual_ip".into(),
             id: tenant.uuid(user),

@@ -16,6 +16,17 @@ async fn log_in(api: &Api, password: &str, project: &str) -> Reply {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_port_on_a_tenants_network_is_a_services_own_and_not_the_operators() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let port = json!({"port": {"network_id": api.create("a", "network", json!({})).await}});
+    for (token, project) in [("nova", "service"), ("admin", "a")] {
+        let made = api.post(token, "/v2.0/ports", port.clone()).await;
+        assert_eq!(made.body["port"]["project_id"], project, "{made:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_token_from_one_server_works_on_another_and_roles_hold() {
     let site = Site::new().await;
     let [here, there] = [site.server(&[]).await, site.server(&[]).await];

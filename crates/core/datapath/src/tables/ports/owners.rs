@@ -1,7 +1,8 @@
 //! Which port has an address or a MAC, and which may have one.
 //!
 //! The order is the same for both: a bound port's own, the highest claim, the oldest pair, and what has been learnt.
-//! Routers come before all of those. What a port reserves, bound or not, goes only to ports of its own project.
+//! Routers come before all of those. What a port reserves, bound or not, goes only to ports of its own project,
+//! and to those that have [borrowed](meshgate_model::Port::borrowed) it.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -101,11 +102,18 @@ impl Ports {
         self.slot_with_address(network, address).map(|slot| self.at(slot))
     }
 
-    /// Whether an address may go to that port's project. On an external network, one that no port reserves
+    /// Whether an address is kept for another project than the port's, and is not lent to that port.
+    pub fn is_anothers(&self, port: PortEntry, address: IpAddr) -> bool {
+        let extras = || self.extras.get(&self.slot_of(port.id())?);
+        self.project_of(port.network(), address).is_some_and(|it| it != port.project())
+            && extras().is_none_or(|it| !it.borrowed.contains(&address))
+    }
+
+    /// Whether an address may go to that port. On an external network, one that no port reserves
     /// may be a router's or a floating IP of any tenant.
     pub fn may_hold(&self, port: PortEntry, address: IpAddr) -> bool {
         let network = port.network();
-        self.project_of(network, address).is_none_or(|it| it == port.project())
+        !self.is_anothers(port, address)
             && (!self.is_external(network, address) || self.reserving(network, address).is_some())
     }
 

@@ -20,10 +20,11 @@ use crate::{
 };
 
 /// Each name, what it means, and whether members see the client's address. The first is the default.
-pub const PROVIDERS: [(&str, &str, bool); 3] = [
+pub const PROVIDERS: [(&str, &str, bool); 4] = [
     ("amphora", "Members see the load balancer's address.", false),
     ("octavia", "Another name for amphora.", false),
     ("ovn", "Members see the client's address.", true),
+    ("amphorav2", "Another name for amphora.", false),
 ];
 
 /// The `device_owner` of a VIP's port.

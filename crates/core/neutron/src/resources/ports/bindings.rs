@@ -5,7 +5,7 @@
 use meshgate_model::{Generation, Id};
 use serde_json::{Value, json};
 
-use super::{owned_by_router, placement, settle, subports};
+use super::{hardware, owned_by_router, placement, settle, subports};
 use crate::{
     Edit, Error, Response, Tenant, Whereabouts,
     http::{Fields, Method, Result, excerpt},
@@ -50,18 +50,26 @@ const fn placing(
 pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> {
     subports::require_none(edit, id)?;
     let fields = fields.only(&["host", "host_id", "vnic_type", "profile", "project_id"])?;
-    fields.optional("vnic_type", placement::check_vnic_type)?;
-    let field = fields.given("host_id").map_or_else(|| fields.require("host"), Ok)?;
-    let (name, host) = (field.text()?, placement::read_host(edit, field)?);
-    let profile = fields.optional("profile", placement::read_profile)?.unwrap_or_default();
     let mut port: Port = edit.copy(id)?;
+    fields.optional("vnic_type", |it| hardware::require_same_type(&port, it))?;
+    let field = fields.given("host_id").map_or_else(|| fields.require("host"), Ok)?;
+    let name = field.text()?;
+    let profile = fields.optional("profile", placement::read_profile)?.unwrap_or_default();
+    if port.hardware.is_some() {
+        return create_for_hardware(
+            edit,
+            id,
+            port,
+            HostBinding { host: name, profile, ..Default::default() },
+        );
+    }
+    let host = placement::read_host(edit, field)?;
     if port.object.router.is_some() {
         return Err(owned_by_router(edit, id));
     }
     record_if_moved(edit, id, &mut port, &name);
     if port.object.placed_on().any(|placed| placed == host.id) || port.active.host == name {
-        let message = format!("Binding for port {} on host {name} already exists.", edit.uuid(id));
-        return Err(Error::conflict("PortBindingAlreadyExists", message));
+        return Err(exists(edit, id, &name));
     }
     placement::require_fit_new_host(edit, &port, &name, host)?;
     if port.object.binding.is_none() {
@@ -74,6 +82,28 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     }
     placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
+    show_one(edit, id, &name)
+}
+
+/// Its machine needs no agent, so any name will do.
+fn create_for_hardware(
+    edit: &mut Edit<'_>,
+    id: Id,
+    mut port: Port,
+    new: HostBinding,
+) -> Result<Value> {
+    let name = new.host.clone();
+    if name.is_empty() {
+        return Err(Error::invalid("host", "A binding needs one"));
+    } else if port.active.host == name {
+        return Err(exists(edit, id, &name));
+    }
+    placement::take_inactive(&mut port, &name);
+    match port.is_bound_hardware() {
+        true => push_inactive(&mut port, new),
+        false => port.active = new,
+    }
+    edit.put(id, port);
     show_one(edit, id, &name)
 }
 
@@ -126,18 +156,22 @@ fn make_active(
     host: meshgate_model::HostRef,
 ) {
     let (name, is_unclaimed) = (new.host.clone(), new.is_unclaimed);
-    let old = std::mem::replace(&mut port.active, new);
-    if !old.host.is_empty() {
-        push_inactive(port, HostBinding { is_unclaimed: false, ..old });
-    }
+    replace_active(port, new);
     placement::bind(edit, port, name, host);
     port.active.is_unclaimed = is_unclaimed;
 }
 
+fn replace_active(port: &mut Port, new: HostBinding) {
+    let old = std::mem::replace(&mut port.active, new);
+    if !old.host.is_empty() {
+        push_inactive(port, HostBinding { is_unclaimed: false, ..old });
+    }
+}
+
 pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Result<Value> {
     let fields = fields.only(&["vnic_type", "profile"])?;
-    fields.optional("vnic_type", placement::check_vnic_type)?;
     let mut port: Port = edit.copy(id)?;
+    fields.optional("vnic_type", |it| hardware::require_same_type(&port, it))?;
     let mut bindings = std::iter::once(&mut port.active).chain(&mut port.inactive);
     let binding = bindings.find(|b| b.host == host).ok_or_else(|| not_found(edit, id, host))?;
     fields.assign("profile", &mut binding.profile, placement::read_profile)?;
@@ -158,10 +192,14 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
         return Err(Error::conflict("PortBindingAlreadyActive", message));
     }
     let new = placement::take_inactive(&mut port, name).ok_or_else(|| not_found(edit, id, name))?;
-    let host = edit.cloud.host(name).ok_or_else(|| {
-        Error::conflict("PortBindingError", format!("Host {name} is no longer enrolled."))
-    })?;
-    make_active(edit, &mut port, new, host);
+    if port.hardware.is_some() {
+        replace_active(&mut port, new);
+    } else {
+        let host = edit.cloud.host(name).ok_or_else(|| {
+            Error::conflict("PortBindingError", format!("Host {name} is no longer enrolled."))
+        })?;
+        make_active(edit, &mut port, new, host);
+    }
     placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
     show_one(edit, id, name)
@@ -210,6 +248,11 @@ fn push_inactive(port: &mut Port, binding: HostBinding) {
     port.inactive.push(binding);
 }
 
+fn exists(tenant: &Tenant, id: Id, host: &str) -> Error {
+    let message = format!("Binding for port {} on host {host} already exists.", tenant.uuid(id));
+    Error::conflict("PortBindingAlreadyExists", message)
+}
+
 fn not_found(tenant: &Tenant, id: Id, host: &str) -> Error {
     let (port, host) = (tenant.uuid(id), excerpt(host));
     let message = format!("Binding for port {port} for host {host} could not be found.");
@@ -226,14 +269,14 @@ pub fn show_all(tenant: &Tenant, id: Id) -> Vec<Value> {
     let active = Some((&port.active, "ACTIVE")).filter(|(binding, _)| !binding.host.is_empty());
     let inactive = port.inactive.iter().map(|binding| (binding, "INACTIVE"));
     let show = |(binding, status)| {
-        let [host, profile, vif_type, vif_details] = placement::show(binding);
+        let [host, profile, vif_type, vif_details] = placement::show(tenant, port, binding);
         json!({
             "host": host,
             "profile": profile,
             "status": status,
             "vif_details": vif_details,
             "vif_type": vif_type,
-            "vnic_type": placement::VNIC_TYPE,
+            "vnic_type": hardware::name(port.hardware),
         })
     };
     active.into_iter().chain(inactive).map(show).collect()

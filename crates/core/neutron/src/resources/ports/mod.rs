@@ -5,6 +5,8 @@ pub mod bindings;
 mod dhcp;
 mod external;
 mod guests;
+pub mod hardware;
+pub mod loans;
 mod placement;
 mod reserved;
 pub mod restored;
@@ -175,6 +177,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, call)?;
     guests::check(edit, edit.get(id), &port, call)?;
+    loans::assign(edit, id, &mut port, call.caller)?;
     reserved::check(edit, id, &port, call.caller)?;
     restored::check_announcements(edit, id, &port)?;
     security::check(&port, fields)?;
@@ -285,7 +288,7 @@ pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
     let network = view.tenant.get::<crate::state::Network>(port.object.network);
     match () {
         () if !is_up(port, network) || network.is_some_and(|it| it.object.is_withheld) => "DOWN",
-        () if port.object.router.is_some() => "ACTIVE",
+        () if port.object.router.is_some() || port.is_bound_hardware() => "ACTIVE",
         () if port.object.binding.is_none() => "DOWN",
         () if view.cloud.is_active(view.tenant.object_ref(id), port) => "ACTIVE",
         () if port.object.placed_on().any(|it| view.cloud.is_out_of_sight(it)) => UNKNOWN,
@@ -312,7 +315,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
     let mut shown = json!({
         "admin_state_up": object.up,
         "allowed_address_pairs": security::show_pairs(port),
-        "binding:vnic_type": placement::VNIC_TYPE,
+        "binding:vnic_type": hardware::name(port.hardware),
         "device_id": port.device_id,
         "device_owner": port.device_owner,
         "extra_dhcp_opts": dhcp::show(port),
@@ -334,7 +337,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
     if view.caller.is_admin() {
         let names =
             ["binding:host_id", "binding:profile", "binding:vif_type", "binding:vif_details"];
-        let values = placement::show_active(port);
+        let values = placement::show_active(view.tenant, port);
         shown.as_object_mut()?.extend(names.map(String::from).into_iter().zip(values));
     }
     Some(shown)

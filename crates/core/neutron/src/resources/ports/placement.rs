@@ -5,6 +5,7 @@ use meshgate_model::{
 };
 use serde_json::{Value, json};
 
+use super::hardware;
 use crate::{
     Edit, Error, Guard, Tenant, Whereabouts,
     http::{Field, Result},
@@ -12,16 +13,13 @@ use crate::{
     state::{HostBinding, Port},
 };
 
-/// The only kind of NIC: a TAP device.
-pub const VNIC_TYPE: &str = "normal";
-
 /// As in Neutron.
 const MAX_PROFILE_BYTES: usize = 4095;
 
 /// Applies a port's `binding:*` attributes.
 pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> Result<()> {
     let id = edit.object_ref(id);
-    call.fields.optional("binding:vnic_type", check_vnic_type)?;
+    hardware::assign(edit, port, call)?;
     if let Some(field) = call.fields.get("binding:profile") {
         let profile = read_profile(field)?;
         // Terraform sends an empty one on a member's behalf.
@@ -37,6 +35,9 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
         }
         if name.is_empty() {
             unbind(edit, port);
+        } else if port.hardware.is_some() {
+            take_inactive(port, &name);
+            port.active.host = name;
         } else if !port.has_any_binding()
             && !port.is_novas()
             && !edit.is_import
@@ -59,11 +60,6 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
         }
     }
     Ok(())
-}
-
-pub fn check_vnic_type(field: Field<'_>) -> Result<()> {
-    let supported = field.str()? == VNIC_TYPE;
-    supported.then_some(()).ok_or_else(|| field.is_not("'normal', the only type that Meshgate has"))
 }
 
 pub fn read_profile(field: Field<'_>) -> Result<String> {
@@ -225,8 +221,8 @@ pub fn take_inactive(port: &mut Port, host: &str) -> Option<HostBinding> {
 }
 
 /// [`show`] for the port's own attributes.
-pub fn show_active(port: &Port) -> [Value; 4] {
-    let mut shown = show(&port.active);
+pub fn show_active(tenant: &Tenant, port: &Port) -> [Value; 4] {
+    let mut shown = show(tenant, port, &port.active);
     if port.active.host.is_empty() && !port.failed_host.is_empty() {
         (shown[0], shown[2]) = (json!(port.failed_host), json!("binding_failed"));
     }
@@ -234,10 +230,12 @@ pub fn show_active(port: &Port) -> [Value; 4] {
 }
 
 /// The host, the profile, the VIF type and the VIF details.
-pub fn show(binding: &HostBinding) -> [Value; 4] {
+pub fn show(tenant: &Tenant, port: &Port, binding: &HostBinding) -> [Value; 4] {
     let profile = serde_json::from_str(&binding.profile).unwrap_or_else(|_| json!({}));
     let (vif_type, details) = if binding.host.is_empty() {
         ("unbound", json!({}))
+    } else if let Some(hardware) = port.hardware {
+        hardware::vif(tenant, port, hardware)
     } else {
         ("tap", json!({"connectivity": "l2", "port_filter": true}))
     };

@@ -114,6 +114,7 @@ pub fn save_claim(edit: &mut Edit<'_>, (host, id): (HostId, Id), claim: AddressC
 pub fn set_aside(port: &mut Port) {
     let object = &mut port.object;
     object.community = None;
+    object.borrowed.clear();
     let settings = PortSecurity {
         is_enabled: take(&mut object.port_security),
         groups: take(&mut object.groups).to_vec(),
