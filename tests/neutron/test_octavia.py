@@ -15,7 +15,8 @@ admin_role = admin
 RBAC_test_type = none
 log_user_roles = false
 enabled_provider_drivers = amphora:Members see the load balancer's address.,
-  octavia:Another name for amphora.,ovn:Members see the client's address.
+  octavia:Another name for amphora.,ovn:Members see the client's address.,
+  amphorav2:Another name for amphora.
 build_interval = 1
 check_interval = 1
 build_timeout = 5
