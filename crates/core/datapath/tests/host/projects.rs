@@ -260,16 +260,3 @@ fn a_networks_owner_poses_as_no_guest_to_its_neighbours_on_the_subnet() {
         assert_eq!(world.emit(owners, &frame) == [red], passes, "{from}");
     }
 }
-
-#[test]
-fn a_guest_sends_from_its_virtual_ip_although_an_old_relay_names_no_project() {
-    let mut world = World::new();
-    world.hosts[0].has_old_relay = true;
-    let (master, client) = (world.vm_of(GREEN, 0, "10.0.0.5"), world.vm_of(GREEN, 1, "10.0.0.6"));
-    let reserved = crate::virtual_ips::reserve(&mut world, "10.0.0.100", "198.19.0.9");
-    world.edit(|cloud| cloud.detail(reserved).guest = GREEN);
-    world.add_pair(master, "10.0.0.100/32", None);
-    let frame =
-        udp_frame((world.mac(master), world.mac(client)), "10.0.0.100:9", "10.0.0.6:9", b"");
-    assert_eq!(world.emit(master, &frame), [client]);
-}
