@@ -38,3 +38,8 @@ That also keeps other projects' VMs from the machine's address and MAC. Its bind
 
 One check, in the pass that ends every write, refuses what no agent will enforce. So it also covers trunks, imports and later edits of the network.
 No host reports such a port, so its plug is saved with the write, like Nova's other saved events.
+
+## Found afterwards
+
+- A release knew an address to be public only if it was a port's fixed IP. A VIP on an external network could therefore go to another project after its quarantine, while a cut-off amphora's host still delivered it. Borrowed addresses now count too.
+- `meshgate evacuate` found SR-IOV ports by their host's name, and would have renamed their bindings and called them moved. It leaves them out.

@@ -154,16 +154,20 @@ async fn plan(client: &Client, args: &Args) -> Result<Plan> {
     let (mut moves, mut turns) = (Vec::new(), targets.iter().cycle());
     for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
-        moves.extend(ports.into_iter().filter(|it| !it.is_subport()).zip(&mut turns).map(
-            |(port, target)| Move {
-                port: port.id,
-                nova: port.is_novas(),
-                name: port.name,
-                from: source.name.clone(),
-                to: target.name.clone(),
-                error: None,
-            },
-        ));
+        moves.extend(
+            ports
+                .into_iter()
+                .filter(|it| !it.is_subport() && !it.is_hardware())
+                .zip(&mut turns)
+                .map(|(port, target)| Move {
+                    port: port.id,
+                    nova: port.is_novas(),
+                    name: port.name,
+                    from: source.name.clone(),
+                    to: target.name.clone(),
+                    error: None,
+                }),
+        );
     }
     let targets = targets.iter().map(|it| it.name.clone()).collect();
     Ok(Plan { sources: sources.into_iter().cloned().collect(), targets, moves })

@@ -62,6 +62,18 @@ fn evacuate_and_status_tell_of_the_ports_that_are_left_behind() {
 }
 
 #[test]
+fn evacuate_does_not_claim_to_move_a_port_of_hardware() {
+    let cloud = Cloud::up("--hosts 2 --store-replicas 1");
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "cable", "port_security_enabled": false});
+    let network = cloud.create("network", flat);
+    cloud.create(
+        "port",
+        json!({"network_id": network, "binding:vnic_type": "direct", "binding:host_id": "host-0"}),
+    );
+    cloud.run("evacuate host-0").expect(0, &["Moved 0 of 0"]);
+}
+
+#[test]
 fn a_ports_name_neither_commands_the_terminal_nor_forges_a_line() {
     let cloud = Cloud::up("--hosts 2 --store-replicas 1");
     let (network, name) =

@@ -146,8 +146,7 @@ pub(crate) fn given_up(
     let is_shared = guest.is_some() || tenant.count(Kind::Policy) > 0;
     let hosts = Vec::from_iter(hosts);
     let release = |held: Held| {
-        let ip = port.fixed_ips.iter().find(|it| Held::Address(it.address) == held);
-        let subnet = ip.and_then(|it| Some(&tenant.get::<Subnet>(it.subnet)?.object));
+        let subnet = subnet_of(tenant, port, held);
         let is_routed = subnet.is_some_and(|it| it.is_routed);
         let is_public =
             is_routed || is_external && subnet.is_some_and(|it| it.cidr.addr().is_ipv4());
@@ -164,6 +163,21 @@ pub(crate) fn given_up(
         is_needed.then(|| (key, Release { at, hosts: hosts.clone(), is_public, segment }))
     };
     lost.into_iter().filter_map(release).collect()
+}
+
+/// That of an address which the port has had as its own, or has borrowed.
+fn subnet_of<'a>(
+    tenant: &'a Tenant,
+    port: &meshgate_model::Port,
+    held: Held,
+) -> Option<&'a meshgate_model::Subnet> {
+    let Held::Address(address) = held else { return None };
+    if let Some(ip) = port.fixed_ips.iter().find(|it| it.address == address) {
+        return Some(&tenant.get::<Subnet>(ip.subnet)?.object);
+    }
+    let address = port.borrowed.iter().find(|it| **it == address)?;
+    let subnets = tenant.find::<Subnet>(Key::Names(port.network, Kind::Subnet));
+    subnets.map(|it| &it.1.object).find(|it| it.cidr.contains(address))
 }
 
 /// What `old` has and `new` lacks.

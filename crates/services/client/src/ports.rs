@@ -23,6 +23,8 @@ pub struct Port {
     pub fixed_ips: Vec<FixedIp>,
     #[serde(rename = "binding:host_id", default)]
     host: Option<String>,
+    #[serde(rename = "binding:vnic_type", default)]
+    vnic_type: Option<String>,
 }
 
 /// One of a port's addresses.
@@ -46,6 +48,11 @@ impl Port {
     /// Whether it belongs to one of Nova's servers.
     pub fn is_novas(&self) -> bool {
         self.device_owner.starts_with("compute:")
+    }
+
+    /// Whether its packets pass no agent, as those of an SR-IOV function.
+    pub fn is_hardware(&self) -> bool {
+        self.vnic_type.as_deref().is_some_and(|it| it != "normal")
     }
 
     /// Whether it moves with a trunk's parent.

@@ -168,6 +168,21 @@ fn a_ports_public_address_outlasts_its_quarantine_while_its_host_is_cut_off() {
 }
 
 #[test]
+fn a_lent_public_address_outlasts_its_quarantine_while_the_borrowers_host_is_cut_off() {
+    let rig = &mut start();
+    let (public, address) = (&rig.public.clone(), &json!("198.18.0.100"));
+    let vip = run(rig, port("red", public, Some(address))).1;
+    let amphora = json!({"network_id": public, "binding:host_id": "host-0", "allowed_address_pairs": [{"ip_address": address}]});
+    assert_eq!(run(rig, post("admin", "port", amphora)).0, 201);
+    hear(rig, &BOTH);
+    delete(rig, "port", &vip);
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        (0..10).for_each(|_| hear(rig, hosts));
+        assert_eq!(run(rig, port("green", public, Some(address))).0, status);
+    }
+}
+
+#[test]
 fn a_ports_public_address_has_its_quarantine_although_every_host_has_the_release() {
     for kind in ["port", "floatingip"] {
         let rig = &mut start();
