@@ -148,6 +148,25 @@ fn a_load_that_the_machines_cannot_carry_is_refused_before_it_starts() {
 }
 
 #[test]
+fn members_make_the_changes_and_meet_their_limits() {
+    let folder = folder_with_workload();
+    let run = |more: &str| {
+        let line = format!("bench tiny.toml --set churn.caller=member --out run {more}");
+        let (_, said) = finish(start(folder.path(), &line));
+        let text = std::fs::read(folder.path().join("run/report.json")).expect(&said);
+        let report: Value = serde_json::from_slice(&text).unwrap();
+        for violation in ["leaked", "wrongly_allowed", "lost_writes", "refused_but_applied"] {
+            assert_eq!(report["violations"][violation], 0, "{said}");
+        }
+        assert_eq!(report["details"]["rejected_writes"], Value::Array(Vec::new()));
+        assert_ne!(report["effect_ms"]["by_kind"]["boot"]["count"], 0, "{said}");
+        report["details"]["unsaved_writes"].to_string()
+    };
+    let unsaved = run("--set churn.vm_boots_per_s=10 --api-flag=--writes-per-second=1");
+    assert!(unsaved.contains("429"), "{unsaved}");
+}
+
+#[test]
 fn a_bad_workload_gets_one_line_that_names_the_key() {
     let folder = folder_with_workload();
     let (code, said) =

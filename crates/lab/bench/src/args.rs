@@ -24,6 +24,9 @@ pub struct BenchArgs {
     /// How many API servers to run
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub api_servers: Option<u16>,
+    /// A further flag for every API server, such as --api-flag=--fanout-mib-per-second=1024
+    #[arg(long = "api-flag", value_name = "FLAG", allow_hyphen_values = true)]
+    pub api_flags: Vec<String>,
     /// How many relays to run [default: by the number of hosts]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub relays: Option<u16>,

@@ -74,7 +74,15 @@ impl Site {
         let layout =
             Layout::plan_for_loads(&shape, &machines, args.ports, Some(&loads), &capacities)?;
         let mut hasher = SipHasher24::new();
-        let agreed = (&plan.spec, plan.changes.last(), shape, &machines, args.ports, &args.secret);
+        let agreed = (
+            &plan.spec,
+            plan.changes.last(),
+            shape,
+            &machines,
+            args.ports,
+            &args.secret,
+            &args.api_flags,
+        );
         hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
         let fingerprint = hasher.finish();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -99,13 +99,28 @@ impl ChangeRun<'_> {
             Action::DeleteTenant => _ = api_driver.delete_tenant(tenant, self.policy()).await,
             action => match (self.single_write(), action) {
                 (None, _) => api_driver.journal.lock().skipped += 1,
-                (Some(write), Action::Boot { vm }) => {
-                    return self.commit(write).await.then_some(vm);
+                (Some(write), Action::Boot { vm }) => return self.boot(vm, write).await,
+                // Only an admin chooses a public address.
+                (Some(write), Action::Claim { .. }) => _ = self.commit(write, self.policy()).await,
+                (Some(write), _) => {
+                    _ = self.commit(Write { is_members: true, ..write }, self.policy()).await
                 }
-                (Some(write), _) => _ = self.commit(write).await,
             },
         }
         None
+    }
+
+    /// `creation` is the admin's single call. Returns the VM, if it has booted.
+    async fn boot(&self, vm: VmIx, creation: Write) -> Option<VmIx> {
+        let api_driver = self.api_driver;
+        if api_driver.members.is_empty() {
+            return self.commit(creation, self.policy()).await.then_some(vm);
+        }
+        api_driver.write(api_driver.unbound_port(vm)?, self.policy()).await.ok()?;
+        // The port exists, so there is no way back.
+        let policy = WritePolicy { gives_up: false, ..self.policy() };
+        let binding = Write { needed_by: creation.needed_by, ..api_driver.first_binding(vm)? };
+        self.commit(binding, policy).await.then_some(vm)
     }
 
     /// `None` if an earlier refusal has left nothing to do, or no way to do it.
@@ -209,9 +224,9 @@ impl ChangeRun<'_> {
     }
 
     /// Makes the write that the guests must hear of. Returns whether it was saved.
-    async fn commit(&self, write: Write) -> bool {
+    async fn commit(&self, write: Write, policy: WritePolicy<'_>) -> bool {
         let on_step = |step| self.listener.step(self.index, step, 0);
-        let policy = WritePolicy { on_step: Some(&on_step), ..self.policy() };
+        let policy = WritePolicy { on_step: Some(&on_step), ..policy };
         if self.api_driver.write(write, policy).await.is_err() {
             return false;
         }

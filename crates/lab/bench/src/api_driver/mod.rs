@@ -23,7 +23,7 @@ pub(crate) use attempt::{Attempt, AttemptResult, InServer, Polls};
 pub(crate) use balancers::BalancedProject;
 pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
-use meshgate_workload::{Plan, VmIx};
+use meshgate_workload::{Plan, TenantIx, VmIx};
 use parking_lot::Mutex;
 use uuid::Uuid;
 pub(crate) use write_flood::{FloodResult, WriteFlood};
@@ -35,12 +35,18 @@ use self::{
 };
 use crate::clock::Clock;
 
+pub(crate) fn project_of(tenant: TenantIx) -> String {
+    format!("bench-{tenant}")
+}
+
 /// Makes the plan's objects and changes, and remembers what it was answered.
 pub(crate) struct ApiDriver {
     plan: Arc<Plan>,
     /// For each VM that takes over an address, the VM that had it last.
     predecessors: HashMap<VmIx, VmIx>,
     servers: Arc<Servers>,
+    /// By tenant. Empty if the admin makes all changes.
+    members: Vec<Client>,
     public_network: String,
     /// The shared pool of a dual-stack plan.
     subnet_pool: OnceLock<Uuid>,
@@ -51,7 +57,12 @@ pub(crate) struct ApiDriver {
 }
 
 impl ApiDriver {
-    pub fn new(plan: Arc<Plan>, admin: Client, public_network: String) -> Self {
+    pub fn new(
+        plan: Arc<Plan>,
+        admin: Client,
+        members: Vec<Client>,
+        public_network: String,
+    ) -> Self {
         let mut holders = HashMap::new();
         let predecessors = (0..).zip(&plan.vms).filter_map(|(index, vm)| {
             Some((index, holders.insert((vm.tenant, vm.address), index)?))
@@ -60,6 +71,7 @@ impl ApiDriver {
             predecessors: predecessors.collect(),
             plan,
             servers: Servers::watch(admin),
+            members,
             public_network,
             subnet_pool: OnceLock::new(),
             expected: Mutex::default(),

@@ -48,7 +48,7 @@ pub(super) struct Creation {
 
 impl Write {
     pub fn new(tenant: TenantIx, request: Request, sets: Vec<(Resource, State)>) -> Self {
-        Self { tenant, request, sets, needed_by: None }
+        Self { tenant, request, sets, needed_by: None, is_members: false }
     }
 
     /// One request for objects of one kind.
@@ -56,7 +56,7 @@ impl Write {
         let (collection, noun) = objects.first()?.resource.nouns();
         let (mut sets, mut all) = (Vec::new(), Vec::new());
         for Creation { resource, state, mut fields } in objects {
-            fields["project_id"] = format!("bench-{tenant}").into();
+            fields["project_id"] = super::project_of(tenant).into();
             fields["description"] = resource.label().into();
             sets.push((resource, state));
             all.push(fields);
@@ -143,6 +143,20 @@ impl ApiDriver {
             Resource::Route(..) | Resource::Member(_) | Resource::DefaultEgress(..) => return None,
         };
         Some(Creation { resource, state, fields })
+    }
+
+    /// A member cannot place a port, so Nova makes it with the user's token and binds it with its own.
+    pub(super) fn unbound_port(&self, vm: VmIx) -> Option<Write> {
+        let mut port = Creation { state: PRESENT, ..self.creation(Resource::Port(vm))? };
+        port.fields.as_object_mut()?.remove("binding:host_id");
+        Some(Write { is_members: true, ..Write::create(self.plan.vm(vm).tenant, vec![port])? })
+    }
+
+    pub(super) fn first_binding(&self, vm: VmIx) -> Option<Write> {
+        let host = self.plan.host_name(self.plan.vm(vm).host);
+        let body = json!({"port": {"binding:host_id": host}});
+        let request = Request::put(format!("/v2.0/ports/{}", self.port(vm)?), &body);
+        Some(Write::new(self.plan.vm(vm).tenant, request, vec![(Resource::Port(vm), Some(host))]))
     }
 
     fn subnet_fields(&self, tenant: TenantIx, network: u32, family: Family) -> Option<Value> {

@@ -37,6 +37,16 @@ impl Servers {
 
     /// Sends `request` once, to server `preferred` or the next healthy one. Also says which.
     pub async fn attempt(&self, preferred: usize, request: &Request) -> (usize, Outcome) {
+        self.attempt_as(&self.client, preferred, request).await
+    }
+
+    /// The same for another user.
+    pub async fn attempt_as(
+        &self,
+        client: &Client,
+        preferred: usize,
+        request: &Request,
+    ) -> (usize, Outcome) {
         let places = if request.method.is_safe() { &self.reads } else { &self.writes };
         let _call = places.acquire().await;
         let count = self.client.urls().len();
@@ -44,7 +54,7 @@ impl Servers {
         in_turn.sort_by_key(|&server| !self.healthy.borrow()[server]);
         let mut last = (0, Outcome::Unknown("there is no API server".into()));
         for server in in_turn {
-            last = (server, self.attempt_at(server, request).await);
+            last = (server, self.attempt_at(client, server, request).await);
             if !last.1.was_never_sent() {
                 break;
             }
@@ -53,12 +63,12 @@ impl Servers {
     }
 
     /// Gives up on a server that has stopped answering, if another has not.
-    async fn attempt_at(&self, server: usize, request: &Request) -> Outcome {
+    async fn attempt_at(&self, client: &Client, server: usize, request: &Request) -> Outcome {
         let mut healthy = self.healthy.subscribe();
         let was_healthy = healthy.borrow()[server];
         let fallen = healthy.wait_for(|all| !all[server] && all.contains(&true));
         tokio::select! {
-            outcome = self.client.attempt(server, request) => outcome,
+            outcome = client.attempt(server, request) => outcome,
             _ = fallen, if was_healthy => Outcome::Unknown(format!("api-{server} stopped answering")),
         }
     }

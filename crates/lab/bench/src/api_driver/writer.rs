@@ -34,6 +34,8 @@ pub(super) struct Write {
     pub sets: Vec<(Resource, State)>,
     /// See [`Ack::needed_by`].
     pub needed_by: Option<HostIx>,
+    /// Whether the tenant's member makes it, if the workload has members.
+    pub is_members: bool,
 }
 
 /// Which change a write belongs to, and when it is retried.
@@ -141,12 +143,13 @@ impl ApiDriver {
     /// Sends a request until its outcome is known. A 503 or 429 says only that this one attempt had
     /// no effect.
     async fn settle(&self, write: &Write, policy: WritePolicy<'_>, deadline: Instant) -> Outcome {
-        let mut doubt = None;
+        let member = self.members.get(write.tenant as usize).filter(|_| write.is_members);
+        let (client, mut doubt) = (member.unwrap_or(&self.servers.client), None);
         for (turn, pause) in pauses().enumerate() {
             let sent = Instant::now();
             // A tenant's writes go to one server, where they can share a transaction.
             let (server, outcome) =
-                self.servers.attempt(write.tenant as usize + turn, &write.request).await;
+                self.servers.attempt_as(client, write.tenant as usize + turn, &write.request).await;
             self.note_attempt(write, server, sent, &outcome, policy);
             match outcome {
                 Outcome::Unknown(reason) => doubt = Some(reason),

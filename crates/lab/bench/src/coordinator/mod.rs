@@ -52,6 +52,7 @@ pub(crate) async fn coordinate(
     let api_driver = Arc::new(ApiDriver::new(
         plan.clone(),
         cluster.admin().clone(),
+        cluster.projects_members()?,
         cluster.public_network().await?,
     ));
     api_driver.load().await?;

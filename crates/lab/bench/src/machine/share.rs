@@ -5,9 +5,9 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use meshgate_guests::ShardMap;
 use meshgate_launcher::{Cluster, Load, Options, Role, Scheduling};
-use meshgate_workload::{FaultKind, Plan, Victims};
+use meshgate_workload::{FaultKind, Plan, TenantIx, Victims, spec::Caller};
 
-use crate::{args::VmTransport, report, site::Site};
+use crate::{api_driver::project_of, args::VmTransport, clock::seconds, report, site::Site};
 
 /// About how many tunnel packets the whole fleet captures, to look for loops in.
 const CAPTURED_PACKETS: f64 = 300_000.0;
@@ -18,6 +18,9 @@ const SPARSEST_SAMPLE: u32 = 1 << 14;
 const NETWORK_OVERHEAD: f64 = 1.5;
 /// Each thread takes one of the lab's ports.
 const MAX_THREADS: u32 = 32;
+const MEMBERS_QUOTAS: &str = "public_address=-1,port=-1,security_group_rule=-1,store_mib=-1";
+/// A timed change's probes take as much of a thread as this many connections.
+const CONNECTIONS_PER_TIMED_CHANGE: f64 = 180.0;
 
 pub(super) async fn start(site: &Site) -> Result<Cluster> {
     let dir = folder(site);
@@ -25,6 +28,9 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         fs::remove_dir_all(&dir).with_context(|| format!("cannot clear {}", dir.display()))?;
     }
     let mut cuts = site.plan.faults.iter().filter(|fault| fault.kind == FaultKind::Cut);
+    let has_members = site.plan.spec.churn.caller == Caller::Member;
+    // As an operator would for tenants of this size.
+    let quotas = if has_members { MEMBERS_QUOTAS } else { "public_address=-1" };
     let options = Options {
         machine: site.machine,
         rings: site.args.vm_transport == VmTransport::Ring,
@@ -35,10 +41,13 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
         hold_down_ms: Some(site.plan.spec.fleet.hold_down_ms),
         key_lifetime_s: Some(site.plan.spec.fleet.key_lifetime_s),
-        api_flags: vec![
-            // As an operator would for tenants of this size.
-            "--default-quotas=public_address=-1".to_owned(),
-        ],
+        projects: if has_members {
+            (0..site.plan.tenants.len() as TenantIx).map(project_of).collect()
+        } else {
+            Vec::new()
+        },
+        api_flags: [vec![format!("--default-quotas={quotas}")], site.args.api_flags.clone()]
+            .concat(),
         scheduling: site
             .args
             .scheduling
@@ -92,7 +101,11 @@ pub(super) fn threads(site: &Site) -> u32 {
     if share == 0.0 {
         return 0;
     }
-    let usual = ShardMap::threads_for(site.cores, peak_connections_per_s(&site.plan) * share);
+    let timed = site.plan.changes.iter().filter(|change| change.sampled).count() as f64;
+    let probes = timed * CONNECTIONS_PER_TIMED_CHANGE / seconds(site.plan.end_at);
+    // A thread is given a third of a core's work, so it has room for the lesser of the two.
+    let usual =
+        ShardMap::threads_for(site.cores, peak_connections_per_s(&site.plan).max(probes) * share);
     site.args.threads.unwrap_or(usual).min(MAX_THREADS)
 }
 

@@ -58,6 +58,17 @@ impl Cluster {
         &self.0.admin
     }
 
+    /// A client for the member of each of [`Options::projects`]. Each has connections of its own.
+    pub fn projects_members(&self) -> Result<Vec<Client>> {
+        let (tls, options) =
+            (meshgate_pki::client_config_trusting(&self.ca_file())?, self.options());
+        let client = |project: &String| {
+            let token = crate::setup::members_token(&options.secret, project);
+            Client::new(Transport::new(tls.clone()), options.api_urls(), &token)
+        };
+        Ok(options.projects.iter().map(client).collect())
+    }
+
     /// The certificate of the authority that the API servers' certificates come from.
     pub fn ca_file(&self) -> PathBuf {
         self.0.folders.ca_file()

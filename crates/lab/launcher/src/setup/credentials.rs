@@ -20,7 +20,7 @@ pub(crate) fn write_credentials(options: &Options, folders: &Folders) -> Result<
     private.write(true).create(true).truncate(true).mode(0o600);
     private
         .open(folders.users_file())?
-        .write_all(users::users_file(&options.secret)?.as_bytes())?;
+        .write_all(users::users_file(&options.secret, &options.projects)?.as_bytes())?;
 
     // etcd checks a peer's source address, which between loopback addresses is 127.0.0.1.
     let own_address = options.layout.machines()[options.machine].address;

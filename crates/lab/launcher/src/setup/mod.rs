@@ -12,3 +12,4 @@ pub use launch::Launch;
 pub use options::{Binaries, Options};
 pub use records::{PUBLIC_NETWORK, PUBLIC_POOL};
 pub use users::User;
+pub(crate) use users::members_token;

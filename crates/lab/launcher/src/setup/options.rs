@@ -82,6 +82,8 @@ pub struct Options {
     /// Whether store members, API servers and relays can be cut off. Their connections to each
     /// other then run through the launcher, which costs time.
     pub control_cuts: bool,
+    /// Further projects, each of which gets one member with a token.
+    pub projects: Vec<String>,
     /// Further flags for every API server.
     pub api_flags: Vec<String>,
     /// How long a public address rests between tenants, if not for the default time.
@@ -117,6 +119,7 @@ impl Options {
             capture_sample: None,
             agent_faults: false,
             control_cuts: false,
+            projects: Vec::new(),
             api_flags: Vec::new(),
             hold_down_ms: None,
             key_lifetime_s: None,

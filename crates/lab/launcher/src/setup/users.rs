@@ -58,12 +58,30 @@ impl User {
     }
 }
 
+/// The token of the member of one of [`Options::projects`](super::Options::projects).
+pub(crate) fn members_token(secret: &Secret, project: &str) -> String {
+    secret.token(&format!("token of the member of {project}"))
+}
+
 /// The text of the users file.
-pub(super) fn users_file(secret: &Secret) -> Result<String, toml::ser::Error> {
+pub(super) fn users_file(secret: &Secret, projects: &[String]) -> Result<String, toml::ser::Error> {
     #[derive(Serialize)]
-    struct File {
-        token_secret: String,
-        user: [User; 4],
+    #[serde(untagged)]
+    enum Entry<'a> {
+        Usual(User),
+        Member { name: &'a str, project: &'a str, roles: [&'a str; 1], token: String },
     }
-    toml::to_string(&File { token_secret: secret.token("key of tokens"), user: User::all(secret) })
+    #[derive(Serialize)]
+    struct File<'a> {
+        token_secret: String,
+        user: Vec<Entry<'a>>,
+    }
+    let members = projects.iter().map(|project| Entry::Member {
+        name: project,
+        project,
+        roles: ["member"],
+        token: members_token(secret, project),
+    });
+    let user = User::all(secret).into_iter().map(Entry::Usual).chain(members).collect();
+    toml::to_string(&File { token_secret: secret.token("key of tokens"), user })
 }

@@ -212,6 +212,15 @@ pub struct Churn {
     pub floating_ip_moves_per_s: f64,
     pub reassigns_per_floating_ip_move: f64,
     pub tenant_zipf: f64,
+    pub caller: Caller,
+}
+
+/// Who makes the changes to ports, rules and routes. Only a member is held to rates and default quotas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Caller {
+    Admin,
+    Member,
 }
 
 impl Default for Churn {
@@ -226,6 +235,7 @@ impl Default for Churn {
             floating_ip_moves_per_s: 0.2,
             reassigns_per_floating_ip_move: 1.0,
             tenant_zipf: 1.0,
+            caller: Caller::Admin,
         }
     }
 }

@@ -196,7 +196,8 @@ impl<'a> Courses<'a> {
         }
         let attempts = self.attempts.get(change).map_or(&[][..], Vec::as_slice);
         attempts.first().inspect(|first| course.note(Step::CallLeaves, first.sent_at));
-        let Some(saved) = attempts.iter().find(|it| it.result == AttemptResult::Saved) else {
+        // A member's boot has two writes, of which the second places the port.
+        let Some(saved) = attempts.iter().rfind(|it| it.result == AttemptResult::Saved) else {
             return;
         };
         course.note(Step::CallerHasAnswer, saved.sent_at + saved.took);
