@@ -56,6 +56,9 @@ pub struct BenchArgs {
     /// Deal the load by `=CORES` alone, without trying the machines with bare packets first
     #[arg(long, requires = "machines", help_heading = MANY)]
     pub skip_trial: bool,
+    /// In place of the trial, deal the load by what bare packets cost each machine, and refuse no run
+    #[arg(long, requires = "machines", conflicts_with = "skip_trial", help_heading = MANY)]
+    pub deal_by_cost: bool,
     /// The ports that each machine may use
     #[arg(long, value_name = "FIRST-LAST", default_value_t, help_heading = MANY)]
     pub ports: PortRange,

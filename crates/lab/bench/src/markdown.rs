@@ -46,6 +46,7 @@ pub(crate) fn beside_the_limit(Breakdown { groups, hardware, .. }: &Breakdown) -
             group.name.clone(),
             number(time.count as f64),
             pair(time),
+            pair(&group.unpaused),
             pair(limit),
             format!("{}; {}", over(time.p50, limit.p50), over(high(time), high(limit))),
             format!("{} from {} s", ms(group.worst_p99_ms), group.worst_at_s),
@@ -54,7 +55,7 @@ pub(crate) fn beside_the_limit(Breakdown { groups, hardware, .. }: &Breakdown) -
             pair(&group.live_hosts_only),
         ]
     };
-    let head = "p50; p99 in ms|timed|time to effect|the limit|ratio|worst 10 s: p99|largest tenant|small tenants|live hosts only";
+    let head = "p50; p99 in ms|timed|time to effect|without pauses|the limit|ratio|worst 10 s: p99|largest tenant|small tenants|live hosts only";
     let [control, trip, sync, link, wake_up] = [
         hardware.control_round_trip_ms,
         hardware.round_trip_ms,
@@ -128,13 +129,19 @@ fn slowest(breakdown: &Breakdown) -> String {
 fn violations(report: &Report, breakdown: &Breakdown) -> String {
     let rows = breakdown.violations.iter().map(|it| {
         let all = report.violations.get(&it.kind).copied().unwrap_or_default();
-        let counts =
-            [all, it.located, it.failed_at_an_end, it.failed_on_the_way, it.bare_packets_passed];
+        let counts = [
+            all,
+            it.located,
+            it.failed_at_an_end,
+            it.failed_on_the_way,
+            it.bare_packets_passed,
+            it.cores_were_full,
+        ];
         let bare = format!("{}; {}", ms(it.bare_ms.p50), ms(it.bare_ms.max));
         let counts = counts.map(|count| number(count as f64));
         [it.kind.clone()].into_iter().chain(counts).chain([bare, named(&it.machines)]).collect()
     });
-    let head = "violation|all|located|bare packets failed at an end|only on the way|**they passed**|at an end they took, ms: p50; max|on machine (violations)";
+    let head = "violation|all|located|bare packets failed at an end|only on the way|**they passed**|of those, cores were full|at an end they took, ms: p50; max|on machine (violations)";
     let mut text = table(head, rows);
     for (it, case) in
         breakdown.violations.iter().flat_map(|it| it.unexplained.iter().map(move |case| (it, case)))
@@ -159,11 +166,12 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
             it.underlay.lost.to_string(),
             format!("{:.2}; {:.2}", it.stolen_cores, it.stolen_cores_max),
             format!("{:.1}", it.system_busy_cores),
+            format!("{:.2}", it.dealt_share),
             ms(it.generator_lag_p99_ms),
             summary::percent(it.first_try_share),
         ]
     });
-    let head = "machine|its own bare round trip, ms: p50; p99; max|lost|stolen cores: mean; worst second|busy cores|guests' lag: p99|first try";
+    let head = "machine|its own bare round trip, ms: p50; p99; max|lost|stolen cores: mean; worst second|busy cores|dealt share|guests' lag: p99|first try";
     table(head, rows)
 }
 

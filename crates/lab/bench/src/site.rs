@@ -84,6 +84,7 @@ impl Site {
             &args.api_flags,
         );
         hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
+        hasher.write_u8(args.deal_by_cost.into());
         let fingerprint = hasher.finish();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {

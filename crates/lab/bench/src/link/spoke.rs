@@ -20,8 +20,12 @@ use crate::site::Site;
 /// How long machine 0 may take to be started.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const CONNECT_PAUSE: Duration = Duration::from_millis(250);
-/// The quickest of this many round trips sets the clock.
-const PINGS: usize = 32;
+/// Clocks are compared until they are known this closely, or for this long.
+const CLOSE_ENOUGH: Duration = Duration::from_micros(100);
+const COMPARISON_TIME: Duration = Duration::from_millis(1500);
+/// All machines ask at once, and must not keep each other's answers waiting.
+const PING_PAUSE: Duration = Duration::from_millis(2);
+const QUICK_PINGS: usize = 32;
 
 /// Sorts what the coordinator says by who waits for it.
 pub(crate) struct Inbox {
@@ -148,21 +152,32 @@ impl Spoke {
         reason.and_then(|reason| reason.clone()).unwrap_or_default()
     }
 
-    /// Compares the clocks, as NTP does.
+    /// Compares the clocks. The coordinator read its own between each question and its answer, so the
+    /// quickest way there and the quickest way back bound the difference, even if they were of different pings.
     pub async fn measure_epoch(&self) -> Result<Epoch> {
         if let Some(at) = self.epoch {
             return Ok(Epoch { at, error: Duration::ZERO });
         }
-        let mut best = Epoch { at: Instant::now(), error: Duration::MAX };
-        for _ in 0..PINGS {
+        let ping = async || {
             let sent = Instant::now();
             self.say(Up::Ping);
-            let theirs = self.expect(pick!(Down::Pong(time) => time)).await?;
-            let error = sent.elapsed() / 2;
-            if error < best.error {
-                best = Epoch { at: sent + error - Duration::from_micros(theirs), error };
+            let theirs = Duration::from_micros(self.expect(pick!(Down::Pong(time) => time)).await?);
+            anyhow::Ok((sent - theirs, Instant::now() - theirs))
+        };
+        let (began, (mut earliest, mut latest)) = (Instant::now(), ping().await?);
+        for nth in 1.. {
+            if nth >= QUICK_PINGS {
+                if latest - earliest <= 2 * CLOSE_ENOUGH || began.elapsed() > COMPARISON_TIME {
+                    break;
+                }
+                tokio::time::sleep(PING_PAUSE).await;
             }
+            let bounds = ping().await?;
+            (earliest, latest) = (earliest.max(bounds.0), latest.min(bounds.1));
         }
-        Ok(best)
+        // Clocks that drift can make the bounds cross.
+        let (earliest, latest) = (earliest.min(latest), earliest.max(latest));
+        let error = (latest - earliest) / 2;
+        Ok(Epoch { at: earliest + error, error })
     }
 }

@@ -29,6 +29,11 @@ pub(crate) struct CoreTime {
 }
 
 impl CoreTime {
+    /// Since the machine started.
+    pub fn now(cores: &CpuSet) -> Self {
+        Self::of(cores, &std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    }
+
     /// From `/proc/stat`, which counts in hundredths.
     fn of(cores: &CpuSet, stat: &str) -> Self {
         let row = |line: &str| {
@@ -43,7 +48,7 @@ impl CoreTime {
         Self { busy: user + nice + system + irq + softirq, stolen, disk, idle }
     }
 
-    fn since(self, before: Self) -> Self {
+    pub fn since(self, before: Self) -> Self {
         Self {
             busy: self.busy - before.busy,
             stolen: self.stolen - before.stolen,
@@ -66,8 +71,7 @@ impl SystemLoad {
         let (plan, mut readings) = (&site.plan, Vec::new());
         for at in (plan.warm_at..=plan.end_at).step_by(SECOND as usize / READINGS_PER_SECOND) {
             clock.until(at).await;
-            let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-            readings.push((clock.now(), CoreTime::of(&site.allowed_cores, &stat)));
+            readings.push((clock.now(), CoreTime::now(&site.allowed_cores)));
         }
         Self(readings)
     }

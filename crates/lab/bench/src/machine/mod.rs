@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 pub(crate) use applies::{Applied, Applies};
 pub(crate) use arrivals::{AllArrivals, Arrivals};
 pub(crate) use cgroup::Cgroup;
-pub(crate) use cores::SystemLoad;
+pub(crate) use cores::{CoreTime, SystemLoad};
 use meshgate_guests::{Config, Generator, GeneratorIx, ShardMap, TunnelHops};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};

@@ -39,6 +39,8 @@ pub struct Hardware {
 pub struct ChangeGroup {
     pub name: String,
     pub time: WeightedSpread,
+    /// The time, less the most that the pauses between probes and reads can have added.
+    pub unpaused: WeightedSpread,
     pub limit: WeightedSpread,
     /// The 10 s with the highest p99, and when those began.
     pub worst_p99_ms: f64,
@@ -110,6 +112,8 @@ pub struct LocatedViolations {
     /// At some gateway, or at some machine of the control plane, which it may not have used.
     pub failed_on_the_way: u64,
     pub bare_packets_passed: u64,
+    /// Of those, how many had an end whose cores were full.
+    pub cores_were_full: u64,
     /// Of the first, the slowest bare round trip during each.
     pub bare_ms: Spread,
     /// The machines at which they failed, and for how many.

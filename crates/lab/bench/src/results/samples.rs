@@ -47,6 +47,8 @@ pub(super) struct Sample {
     pub probed: Option<(Effect, f64)>,
     /// When its time began.
     pub since: Micros,
+    /// The latest evidence but for repeated probes and reads. `None` if the change was refused.
+    pub unpolled_at: Option<Micros>,
     pub last: Evidence,
     /// How many changes it stands for.
     pub weight: f64,
@@ -108,6 +110,7 @@ impl Sources<'_> {
             journal.active_at.get(&index).map(|&at| (at, Evidence::Status)),
             journal.move_calls.get(&index).map(|took| (since + took, Evidence::Call)),
         ];
+        let unpolled = others.into_iter().flatten().filter(|it| it.1 != Evidence::Status);
         let (at, last) = others.into_iter().flatten().fold((by_probes, Evidence::Probes), Ord::max);
         let (disturbance, needs_faulty_host) =
             self.disturbance(change, by_log.map(|(_, host)| host), at.min(since + EXPOSURE));
@@ -115,6 +118,7 @@ impl Sources<'_> {
             change: index,
             probed: Some((probed, ms(by_probes))),
             since,
+            unpolled_at: Some(unpolled.map(|it| it.0).max().unwrap_or_default()),
             last,
             weight,
             contradicts_logs: applied.is_some_and(|applied| self.contradicts(index, applied)),
@@ -133,6 +137,7 @@ impl Sources<'_> {
             change: index,
             probed: None,
             since: change.at,
+            unpolled_at: None,
             last: Evidence::Refusal,
             weight: 1.0,
             contradicts_logs: false,

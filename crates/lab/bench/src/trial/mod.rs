@@ -4,11 +4,12 @@
 //! A machine that cannot carry its packets collapses the whole run, and nothing in the report could
 //! then be put down to Meshgate.
 
+mod costs;
 mod packets;
 mod rates;
 mod scores;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use meshgate_workload::{Micros, SECOND};
@@ -24,6 +25,8 @@ use crate::{
 };
 
 const ROUNDS: usize = 4;
+/// A cost is the mean of so many rounds.
+const COST_ROUNDS: usize = 5;
 /// How long the start of a round may take to reach every machine.
 const NOTICE: Micros = SECOND;
 
@@ -31,13 +34,13 @@ const NOTICE: Micros = SECOND;
 pub(crate) async fn hold(site: &Site, hub: &Hub, reports: &mut Reports) -> Result<Site> {
     let mut site = site.clone();
     reports.gather("joined", pick!(Up::Joined => ())).await?;
-    let rounds = if site.machines() == 1 || site.args.skip_trial { 0 } else { ROUNDS };
+    let is_tried = site.machines() > 1 && !site.args.skip_trial;
+    if is_tried && site.args.deal_by_cost {
+        site = deal_by_cost(&site, hub, reports).await?;
+    }
+    let rounds = if is_tried && !site.args.deal_by_cost { ROUNDS } else { 0 };
     for round in 1..=rounds {
-        let at = hub.epoch.elapsed().as_micros() as Micros + NOTICE;
-        hub.tell_all(Down::Trial { capacities: site.capacities.clone(), at });
-        let counts =
-            reports.gather("tried its network", pick!(Up::Tried(counts) => counts)).await?;
-        let scores = Score::of_each(&counts);
+        let scores = Score::of_each(&play_round(&site, hub, reports).await?);
         let weak = scores::weakest(&scores);
         let Some(&worst) = weak.first() else { break };
         let finding = describe(&site, worst, scores[worst]);
@@ -57,6 +60,30 @@ pub(crate) async fn hold(site: &Site, hub: &Hub, reports: &mut Reports) -> Resul
     }
     hub.tell_all(Down::Dealt(site.capacities.clone()));
     Ok(site)
+}
+
+async fn play_round(site: &Site, hub: &Hub, reports: &mut Reports) -> Result<Vec<Counts>> {
+    let at = hub.epoch.elapsed().as_micros() as Micros + NOTICE;
+    hub.tell_all(Down::Trial { capacities: site.capacities.clone(), at });
+    reports.gather("tried its network", pick!(Up::Tried(counts) => counts)).await
+}
+
+async fn deal_by_cost(site: &Site, hub: &Hub, reports: &mut Reports) -> Result<Site> {
+    let mut costs: BTreeMap<_, _> =
+        rates::shared_machines(site).into_iter().map(|it| (it, 0.0)).collect();
+    for _ in 0..COST_ROUNDS {
+        let counts = play_round(site, hub, reports).await?;
+        let scores = Score::of_each(&counts);
+        for (&machine, cost) in &mut costs {
+            // Its `=CORES` already gives it that many times the load.
+            let weight = f64::from(site.layout.machines()[machine].weight);
+            *cost += weight * counts[machine].cores_used / scores[machine].carried.max(0.01);
+        }
+    }
+    let capacities = costs::capacities(&costs, site.machines(), site.layout.shape().gateways);
+    let shares: Vec<_> = capacities.iter().map(|share| format!("{share:.2}")).collect();
+    eprintln!("each machine's share of the load, by its cost: {}", shares.join(" "));
+    site.dealt(capacities)
 }
 
 fn describe(site: &Site, machine: usize, score: Score) -> String {

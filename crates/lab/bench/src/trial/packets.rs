@@ -11,11 +11,13 @@ use anyhow::{Context, Result};
 use meshgate_sys::udp::{self, Inbox, Outbox};
 use meshgate_workload::{Micros, SECOND};
 use rand::distr::{Distribution, weighted::WeightedIndex};
+use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
-use super::rates::planned_rates;
+use super::rates::{even_rates, planned_rates};
 use crate::{
     clock::{Clock, seconds},
+    machine::CoreTime,
     site::Site,
 };
 
@@ -39,11 +41,18 @@ pub(crate) struct Counts {
     /// Those that came before the round was over.
     pub received: Vec<u32>,
     pub on_time: Vec<u32>,
+    /// The share of its cores that was busy or stolen meanwhile.
+    pub cores_used: f64,
 }
 
 impl Counts {
     fn new(machines: usize) -> Self {
-        Self { due: vec![0; machines], received: vec![0; machines], on_time: vec![0; machines] }
+        Self {
+            due: vec![0; machines],
+            received: vec![0; machines],
+            on_time: vec![0; machines],
+            cores_used: 0.0,
+        }
     }
 
     fn plus(mut self, other: Self) -> Self {
@@ -71,6 +80,7 @@ pub(super) struct Round {
     /// It reads 0 when the round begins.
     clock: Clock,
     machine: usize,
+    cores: CpuSet,
     rate: f64,
     addresses: Vec<SocketAddr>,
     /// `None` if no other machine has any traffic.
@@ -79,7 +89,7 @@ pub(super) struct Round {
 
 impl Round {
     pub fn new(site: &Site, id: u64, clock: Clock) -> Result<Self> {
-        let mut rates = planned_rates(site);
+        let mut rates = if site.args.deal_by_cost { even_rates(site) } else { planned_rates(site) };
         let rate = std::mem::take(&mut rates[site.machine]);
         let addresses =
             (0..site.machines()).map(|it| site.trial_address(it)).collect::<Result<_>>()?;
@@ -87,6 +97,7 @@ impl Round {
             id,
             clock,
             machine: site.machine,
+            cores: site.allowed_cores,
             rate,
             addresses,
             peers: WeightedIndex::new(rates).ok(),
@@ -97,13 +108,20 @@ impl Round {
     pub fn play(&self, socket: &UdpSocket) -> Counts {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads = ((self.rate / PACKETS_PER_THREAD_S).ceil() as usize).clamp(1, cores);
-        thread::scope(|scope| {
+        thread::sleep(self.clock.origin.saturating_duration_since(Instant::now()));
+        let before = CoreTime::now(&self.cores);
+        let counts = thread::scope(|scope| {
             let running: Vec<_> = (0..threads)
                 .map(|_| scope.spawn(|| self.play_share(socket, self.rate / threads as f64)))
                 .collect();
             let counts = running.into_iter().filter_map(|thread| thread.join().ok());
             counts.fold(Counts::new(self.addresses.len()), Counts::plus)
-        })
+        });
+        let spent = CoreTime::now(&self.cores).since(before);
+        Counts {
+            cores_used: (spent.busy + spent.stolen) / spent.total().max(f64::MIN_POSITIVE),
+            ..counts
+        }
     }
 
     fn play_share(&self, socket: &UdpSocket, rate: f64) -> Counts {
@@ -118,7 +136,6 @@ impl Round {
         };
         // Many small machines may be rehearsed on one, and must not swamp it by waking.
         let tick = TICK.max(Duration::from_micros((DURATION / all.max(1)).min(ON_TIME / 5)));
-        thread::sleep(self.clock.origin.saturating_duration_since(Instant::now()));
         let mut next = 0;
         while self.clock.now() < DURATION + ON_TIME {
             let now = self.clock.now();

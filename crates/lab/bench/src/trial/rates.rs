@@ -1,5 +1,7 @@
 //! How many packets each machine is to carry.
 
+use std::collections::BTreeSet;
+
 use meshgate_launcher::Role;
 
 use crate::site::Site;
@@ -10,6 +12,8 @@ const PACKETS_PER_END: f64 = 3.5;
 const HEADROOM: f64 = 1.2;
 /// A machine of the control plane is tried at this rate at least, unless the fleet's mean is lower.
 const CONTROL_RATE: f64 = 5000.0;
+/// Fewer packets cost too little for the kernel's ticks to show it.
+const LEAST_EVEN_RATE: f64 = 10_000.0;
 
 /// Packets per second, each way. Surges and floods are left out, since they are meant to overload.
 pub(super) fn planned_rates(site: &Site) -> Vec<f64> {
@@ -40,4 +44,17 @@ pub(super) fn planned_rates(site: &Site) -> Vec<f64> {
             rates[place.machine].max(CONTROL_RATE.min(all / site.machines() as f64));
     }
     rates
+}
+
+/// The same for every machine that may get hosts, so that their costs can be compared.
+pub(super) fn even_rates(site: &Site) -> Vec<f64> {
+    let (planned, shared) = (planned_rates(site), shared_machines(site));
+    let mean = shared.iter().map(|&it| planned[it]).sum::<f64>() / shared.len() as f64;
+    let rate = |(nth, &own)| if shared.contains(&nth) { mean.max(LEAST_EVEN_RATE) } else { own };
+    planned.iter().enumerate().map(rate).collect()
+}
+
+/// Those that run agents.
+pub(super) fn shared_machines(site: &Site) -> BTreeSet<usize> {
+    site.agents().map(|place| place.machine).collect()
 }

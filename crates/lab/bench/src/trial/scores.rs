@@ -13,7 +13,7 @@ const SLACK: f64 = 0.8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Score {
     pub on_time: f64,
-    carried: f64,
+    pub carried: f64,
 }
 
 impl Score {
@@ -67,7 +67,7 @@ mod tests {
                 Vec::from_iter((0..5).map(|it| if it == own { 0 } else { count(it) }))
             };
             let received = each(&|from| arrive(from, own));
-            Counts { due: each(&|_| 1000), on_time: received.clone(), received }
+            Counts { due: each(&|_| 1000), on_time: received.clone(), received, cores_used: 0.0 }
         };
         let scores = Score::of_each(&Vec::from_iter((0..5).map(counts)));
         (weakest(&scores), scores)

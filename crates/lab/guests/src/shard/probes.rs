@@ -58,6 +58,8 @@ pub(super) struct Prober {
     /// For a move: the connection, and when the VM first answered on it from its new host.
     connection: Option<Slot>,
     answered_after_move: Option<Time>,
+    /// For a move: when the last two probes left that came before that.
+    asked: [Option<Time>; 2],
     /// The first attempt of the last check, and when that began.
     check: Option<(usize, Time)>,
     awaits_check: bool,
@@ -69,10 +71,19 @@ impl Prober {
         self.due != NEVER || self.awaits_check
     }
 
+    fn effect(&self) -> Option<Time> {
+        match self.action {
+            Action::Move { .. } => self.answered_after_move,
+            _ => self.first_to_show().map(|(at, _)| at),
+        }
+    }
+
+    /// When an attempt showed the change, and which.
+    ///
     /// A probe that must fail is paired with a control that must pass, and counts as failed once
     /// the control is answered. If the probe's own answer comes after all, the change has not taken
     /// effect, and probing goes on.
-    fn effect(&self) -> Option<Time> {
+    fn first_to_show(&self) -> Option<(Time, usize)> {
         let shown = |attempt: &Attempt| match (self.action.opens(), attempt.answered) {
             (true, answered) => answered,
             (false, Some(_)) => None,
@@ -80,16 +91,25 @@ impl Prober {
             (false, None) => Some(attempt.sent),
         };
         match self.action {
-            Action::Move { .. } => self.answered_after_move,
             // Each probe to the outside may take other gateways, so one answer is not enough.
             Action::Boot { .. } if !self.call.is_outbound() => {
-                self.attempts.iter().filter_map(shown).min()
+                self.attempts.iter().zip(0..).filter_map(|(it, nth)| Some((shown(it)?, nth))).min()
             }
             _ => {
                 let mut runs = self.attempts.windows(RUN);
-                shown(&runs.find(|run| run.iter().all(|attempt| shown(attempt).is_some()))?[0])
+                let first = runs.position(|run| run.iter().all(|it| shown(it).is_some()))?;
+                Some((shown(&self.attempts[first])?, first))
             }
         }
+    }
+
+    /// See [`ProbeResult::pause`]. A move's answer does not say which probe it is for, so it is the longest: the last.
+    fn pause(&self) -> Time {
+        let [previous, last] = match self.first_to_show() {
+            Some((_, nth @ 1..)) => [nth - 1, nth].map(|it| Some(self.attempts[it].sent)),
+            _ => self.asked,
+        };
+        last.zip(previous).map_or(0, |(last, previous)| last - previous)
     }
 }
 
@@ -176,6 +196,7 @@ impl Shard {
                 due: NEVER,
                 connection: None,
                 answered_after_move: None,
+                asked: [None; 2],
                 check: None,
                 awaits_check: false,
                 checked: false,
@@ -252,6 +273,9 @@ impl Shard {
         let counted = u64::from(self.now >= self.world.warm_at);
         if matches!(prober.action, Action::Move { .. }) {
             self.oracle.stats.work.probes_sent += counted;
+            if prober.answered_after_move.is_none() {
+                prober.asked = [prober.asked[1], Some(self.now)];
+            }
             return self.ask_connection(id);
         }
         let attempt = prober.refused + prober.attempts.len() as u32;
@@ -375,7 +399,7 @@ impl Shard {
             probe: id.probe,
             reversed: id.reversed,
             effect_at: effect.map(micros),
-            pause: effect.map_or(0, |at| micros(self.pace.gap(at - started))),
+            pause: micros(prober.pause()),
             overtaken: overtaken && effect.is_none() || !opens && is_deaf || is_stopped,
             sent_at: micros(started),
             saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),

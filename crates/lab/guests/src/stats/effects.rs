@@ -18,7 +18,8 @@ pub struct ProbeResult {
     pub reversed: bool,
     /// When packets first behaved as the change says.
     pub effect_at: Option<Micros>,
-    /// The pause between two probes at that time, by which the change can look slower than it was.
+    /// How long before the probe that showed it the previous one had left, or 0 if it was the first. A probe
+    /// in between could have shown it that much sooner at most.
     pub pause: Micros,
     /// Whether a later change made the question moot first, say by deleting the prober.
     pub overtaken: bool,

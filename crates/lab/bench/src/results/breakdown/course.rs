@@ -85,6 +85,8 @@ pub(super) struct Course<'a> {
     /// When its time began, and how long that was.
     pub since: Micros,
     pub ms: f64,
+    /// The least that it can have been, had probes and reads been sent without any pause.
+    pub least_ms: f64,
     /// By machine.
     pub arrivals: Vec<(usize, &'a Arrivals)>,
     pub ways: Vec<Way>,
@@ -131,6 +133,7 @@ impl<'a> Courses<'a> {
             arrivals: arrivals.collect(),
             ways: probes.clone().map(|probe| self.way(probe)).collect(),
             steps: BTreeMap::new(),
+            least_ms: self.least(sample, probes.clone()).min(ms),
             change,
             kind,
             sample,
@@ -152,6 +155,20 @@ impl<'a> Courses<'a> {
         Some(course)
     }
 
+    fn least<'p>(&self, sample: &Sample, probes: impl Iterator<Item = &'p &'a ProbeResult>) -> f64
+    where
+        'a: 'p,
+    {
+        let Some(by_others) = sample.unpolled_at else { return NEVER_MS };
+        let journal = self.sources.journal;
+        let active = journal.active_at.get(&sample.change).map(|&at| {
+            at.saturating_sub(journal.polls.get(&sample.change).map_or(0, |it| it.since_previous))
+        });
+        let probes =
+            probes.map(|it| it.effect_at.map_or(Micros::MAX, |at| at.saturating_sub(it.pause)));
+        millis(probes.chain(active).fold(by_others, Ord::max).saturating_sub(sample.since))
+    }
+
     fn way(&self, probe: &ProbeResult) -> Way {
         let (plan, change) = (self.sources.plan, self.sources.plan.change(probe.change));
         let path = change.probes[usize::from(probe.probe)].path;
@@ -161,6 +178,11 @@ impl<'a> Courses<'a> {
         Way {
             machines: hosts.filter_map(|host| self.fleet.home(host)).collect(),
             by_gateway: vms.contains(&None),
+            gateway: match path.from {
+                End::Outside(nth) => self.fleet.home(plan.spec.fleet.hosts + nth),
+                End::Vm(_) => None,
+            },
+            reaches_its_vm: change.action.opens() || vm(path.from).is_some(),
         }
     }
 
@@ -170,7 +192,7 @@ impl<'a> Courses<'a> {
         let home_at = |at| fleet.home(plan.host_at(change.action.vm()?, at)?);
         match (sample.last, sample.probed) {
             (Evidence::Probes, Some((effect, _))) => {
-                let Way { mut machines, by_gateway } = self.way(&effect.slowest);
+                let Way { mut machines, by_gateway, .. } = self.way(&effect.slowest);
                 machines.extend(home_at(change.at));
                 if by_gateway {
                     machines.extend(fleet.those(|it| it.size.gateways > 0));

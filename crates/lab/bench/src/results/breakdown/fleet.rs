@@ -8,10 +8,14 @@ use meshgate_workload::{HostIx, Micros, Plan};
 use super::bare::RoundTrips;
 use crate::{
     clock::seconds,
+    link::Span,
     machine::{AllArrivals, GENERATOR, Ping, SystemLoad},
     report::{self, CoreShares, Hardware, ProgramTurns},
     results::MachineResult,
 };
+
+/// A machine's cores are full if less than this share of them is idle.
+const FULL: f64 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Machine {
@@ -26,6 +30,11 @@ pub(super) struct Machine {
 impl Machine {
     pub fn runs(&self, role: &str) -> bool {
         self.size.control.iter().any(|name| name.starts_with(role))
+    }
+
+    pub fn was_full(&self, span: Span) -> bool {
+        let time = self.load.during(span);
+        time.idle < FULL * time.total()
     }
 
     fn role(&self) -> &'static str {

@@ -11,6 +11,10 @@ pub(super) struct Way {
     /// The machines of the VMs at its ends.
     pub machines: Vec<usize>,
     pub by_gateway: bool,
+    /// That gateway's machine, if the probe comes from the outside and so chooses it.
+    pub gateway: Option<usize>,
+    /// Not if the change has the gateway drop it.
+    pub reaches_its_vm: bool,
 }
 
 /// In milliseconds. `holders` has each machine with hosts that must apply the change, and their number.
@@ -34,17 +38,19 @@ pub(super) fn limit(
     let typical = hardware.round_trip_ms / 2.0;
 
     let probe = |way: &Way| {
-        let slowest = way.machines.iter().map(|&it| one_way(it)).fold(0.0, f64::max);
+        let vms = || way.machines.iter().filter(|_| way.reaches_its_vm).map(|&it| one_way(it));
+        let gateway = way.gateway.map(one_way);
         let stays = fleet.machines.len() > 1 && matches!(way.machines[..], [a, b] if a == b);
-        let across = if stays { 0.0 } else { slowest };
-        let outside = if way.by_gateway { 2.0 * typical } else { 0.0 };
+        let across = if stays { 0.0 } else { vms().chain(gateway).fold(0.0, f64::max) };
+        // Between a gateway and the outside.
+        let beyond = if way.by_gateway { gateway.unwrap_or(typical) } else { 0.0 };
         // Which end needs the change is not known here, so it is the quicker.
-        let news = way.machines.iter().map(|&it| one_way(it)).reduce(f64::min).unwrap_or_default();
+        let news = vms().reduce(f64::min).unwrap_or_default();
         match kind {
-            ChangeKind::Move => 2.0 * across + outside,
-            ChangeKind::Boot => news + 2.0 * across + outside,
-            // Probes are already on their way, so only one's answer is left.
-            _ if way.by_gateway => typical.min(news) + typical,
+            ChangeKind::Move => 2.0 * (across + beyond),
+            // Probes are already on their way, so they have only to go on from the agent that decides.
+            ChangeKind::FloatingIp => beyond + 2.0 * across + beyond,
+            _ if kind == ChangeKind::Boot || way.by_gateway => news + 2.0 * (across + beyond),
             _ => news + across,
         }
     };
@@ -69,7 +75,12 @@ mod tests {
 
     /// A write takes 6 ms to reach the relays, and a packet 1 ms to reach a sound machine.
     fn limit_of(kind: ChangeKind, at_s: Micros, ends: &[usize], holders: &[(usize, u32)]) -> f64 {
-        let way = Way { machines: ends.to_vec(), by_gateway: ends.len() == 1 };
+        let way = Way {
+            machines: ends.to_vec(),
+            by_gateway: ends.len() == 1,
+            gateway: None,
+            reaches_its_vm: true,
+        };
         limit(&Fleet::with_slow_machine(4), kind, at_s * SECOND, &[way], holders)
     }
 
@@ -79,6 +90,23 @@ mod tests {
         assert_eq!(limit_of(ChangeKind::Boot, 1, &[2, 2], &[]), 6.0 + 1.0);
         assert_eq!(limit_of(ChangeKind::Boot, 1, &[2], &[]), 6.0 + 1.0 + 4.0);
         assert_eq!(limit_of(ChangeKind::Move, 1, &[2, 3], &[]), 6.0 + 1.0);
+    }
+
+    #[test]
+    fn a_floating_ip_needs_its_gateway_and_its_host_unless_it_is_released() {
+        let limit_of = |gateway, host, reaches_its_vm| {
+            let way = Way {
+                machines: vec![host],
+                by_gateway: true,
+                gateway: Some(gateway),
+                reaches_its_vm,
+            };
+            limit(&Fleet::with_slow_machine(4), ChangeKind::FloatingIp, 4 * SECOND, &[way], &[])
+        };
+        assert_eq!(limit_of(1, 2, true), 6.0 + 4.0);
+        assert_eq!(limit_of(1, 4, true), 6.0 + 2.0 + 300.0);
+        assert_eq!(limit_of(1, 4, false), 6.0 + 4.0);
+        assert_eq!(limit_of(4, 2, false), 6.0 + 4.0 * 150.0);
     }
 
     #[test]

@@ -100,6 +100,7 @@ fn group(plan: &Plan, name: &str, members: &[(&Course<'_>, f64)], has_phases: bo
     ChangeGroup {
         name: name.to_owned(),
         time: times(&|_| true),
+        unpaused: WeightedSpread::of(courses().map(|it| (it.least_ms, it.sample.weight))),
         limit: WeightedSpread::of(members.iter().map(|(it, limit)| (*limit, it.sample.weight))),
         worst_p99_ms,
         worst_at_s: seconds(worst_at - plan.warm_at),
@@ -160,7 +161,11 @@ fn measuring<'a>(
 ) -> Vec<Phase> {
     let probes = courses.iter().filter_map(|it| Some(it.sample.probed?.0.slowest.pause));
     let all = [
-        phase("the pause between two probes", probes),
+        phase(
+            "to a change's time, in all",
+            courses.iter().map(|it| ((it.ms - it.least_ms) * 1e3) as Micros),
+        ),
+        phase("the pause before the slowest probe", probes),
         phase("the pause before the read that shows ACTIVE", polls.clone().map(|it| it.pause)),
         phase("that, and the read before it", polls.map(|it| it.since_previous)),
     ];

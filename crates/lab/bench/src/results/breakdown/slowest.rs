@@ -21,8 +21,6 @@ const EXPOSURE: Micros = 3 * SECOND;
 const SLOW_TRIP: f64 = 0.2;
 /// It was a slower machine if this share of its cores was stolen.
 const STOLEN: f64 = 0.2;
-/// It had too much work if less than this share was idle.
-const IDLE: f64 = 0.1;
 
 /// Of the slowest hundredth, and of 10 at least.
 pub(super) fn explain(fleet: &Fleet, courses: &[Course<'_>]) -> Vec<SlowChanges> {
@@ -67,7 +65,7 @@ fn cause(fleet: &Fleet, course: &Course<'_>) -> (&'static str, Option<usize>) {
     };
     let load = |machine: usize| fleet.machines[machine].load.during(span);
     let is_stolen = |machine| load(machine).stolen > STOLEN * load(machine).total();
-    let is_busy = |machine| load(machine).idle < IDLE * load(machine).total();
+    let is_busy = |machine: usize| fleet.machines[machine].was_full(span);
     if let Some(machine) = slowest_of(suspects.clone()) {
         let cause = match (is_stolen(machine), is_busy(machine)) {
             (true, _) => "a slower machine: its cores were stolen",

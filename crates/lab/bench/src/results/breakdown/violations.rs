@@ -29,13 +29,16 @@ pub(super) fn locate(plan: &Plan, fleet: &Fleet, all: &Sightings) -> Vec<Located
             let gateways = gateways.iter().filter(|_| sighting.needs_gateway);
             let control = control.iter().filter(|_| kind == Violation::AppliedLate);
             let ends = sighting.agents.iter().filter_map(|&agent| fleet.home(agent));
-            let mut ends = ends.chain(sighting.outside.map(|it| it as usize));
-            if let Some(failure) = failure(&mut ends) {
+            let ends = ends.chain(sighting.outside.map(|it| it as usize));
+            if let Some(failure) = failure(&mut ends.clone()) {
                 at_ends.push(failure);
             } else if failure(&mut gateways.chain(control).copied()).is_some() {
                 found.failed_on_the_way += 1;
             } else if sighting.from > 0 && sighting.until <= plan.end_at {
                 found.bare_packets_passed += 1;
+                let is_full =
+                    |it: usize| fleet.machines[it].was_full((sighting.from, sighting.until));
+                found.cores_were_full += u64::from({ ends }.any(is_full));
                 let has_room = found.unexplained.len() < EXAMPLES;
                 found.unexplained.extend(has_room.then(|| describe(plan, fleet, sighting)));
             }
