@@ -1,7 +1,7 @@
 // Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
-// It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), and notes
-// when that is a copy (copies.go).
+// It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
+// when that is a copy (copies.go), and takes part in reads of one round trip (reads.go).
 package main
 
 import (
@@ -144,7 +144,7 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	options := []grpc.ServerOption{
 		grpc.Creds(admittedClients{credentials.NewTLS(tls)}),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.ChainUnaryInterceptor(tellLastingQuota()),
+		grpc.ChainUnaryInterceptor(tellLastingQuota(), tellVoterCount(etcd)),
 	}
 	if least := cfg.GRPCKeepAliveMinTime; least > 0 {
 		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: least}))
@@ -153,5 +153,6 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: every, Timeout: timeout}))
 	}
 	server := v3rpc.Server(etcd, nil, hashFromSnapshot(etcd), options...)
+	serveTestimony(server, etcd)
 	return server, serveVitals(server)
 }

@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // That of `lasting_quota_bytes` in the supervisor's etcd/membership.rs.
@@ -17,11 +16,11 @@ const lastingQuotaField = 1000
 // Adds the operator's quota to each status.
 func tellLastingQuota() grpc.UnaryServerInterceptor {
 	quota, _ := strconv.ParseUint(os.Getenv("MESHGATE_LASTING_QUOTA"), 10, 64)
-	field := protowire.AppendVarint(protowire.AppendTag(nil, lastingQuotaField, protowire.VarintType), quota)
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, stock grpc.UnaryHandler) (any, error) {
 		reply, err := stock(ctx, request)
 		if status, isStatus := reply.(*pb.StatusResponse); isStatus && status != nil {
-			status.ProtoReflect().SetUnknown(field)
+			message := status.ProtoReflect()
+			message.SetUnknown(appendNumber(message.GetUnknown(), lastingQuotaField, quota))
 		}
 		return reply, err
 	}

@@ -16,10 +16,6 @@ use super::{Client, TIMEOUT};
 use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, TxnOrElse, TxnResult};
 
-/// After this long without word from a majority, a read goes first. A write that is not sent can be
-/// refused; one that is sent into an outage can only be called unknown.
-const TRUSTED_FOR: Duration = Duration::from_secs(1);
-
 /// Less than the time that an API server keeps in hand for a write that it has queued for long.
 const READ_FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -45,8 +41,10 @@ impl Client {
         if self.has_gone_back.load(Ordering::Relaxed) {
             return Outcome::Conflict;
         }
-        let lately = self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
-        if !lately && !matches!(timeout(READ_FIRST_TIMEOUT, self.epoch_key()).await, Ok(Ok(_))) {
+        // A write that is not sent can be refused; one that is sent into an outage can only be called unknown.
+        if !self.has_worked_lately()
+            && !matches!(timeout(READ_FIRST_TIMEOUT, self.epoch_key()).await, Ok(Ok(_)))
+        {
             return Outcome::Refused(Refusal::NoMajority);
         }
         let author = async || {

@@ -1,16 +1,18 @@
 //! Linearizable reads: of the epoch key, and of everything.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::checksum::{accompanied, read_both, unsealed, verify, verify_companions, write_both};
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head, decode_record};
 use super::line::Line;
+use super::router::SUSPECT_AFTER;
 use super::second_opinion::SecondOpinion;
-use super::{Client, TIMEOUT, Unavailable};
+use super::{Client, TIMEOUT, TRUSTED_FOR, Unavailable, quorum};
 use crate::etcd::kv::{Compare, KeyValue, Range, Ranged, Txn};
 
 const PAGE_KEYS: u64 = 10_000;
@@ -32,6 +34,27 @@ impl Client {
         let read = self.tip().await?;
         *self.closure.lock() = read.epoch_key.closure;
         read.epoch_key.closure.map_or(Ok(read), |why| Err(Unavailable(why.to_string())))
+    }
+
+    pub fn has_worked_lately(&self) -> bool {
+        self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR)
+    }
+
+    /// The same as [`epoch_key`](Self::epoch_key), in one round trip if all is well. That shows the
+    /// key to be current, but not that the members can still hear each other, or save anything.
+    pub async fn epoch_key_quickly(&self) -> Result<TipRead, Unavailable> {
+        let quick = async {
+            if !self.has_worked_lately() || self.closure.lock().is_some() {
+                return None;
+            }
+            let read = quorum::read(&self.router, read_both(self.keys.epoch_key())).await?;
+            decode_tip(&read)?.ok().filter(|it| it.epoch_key.closure.is_none())
+        };
+        let mut quick = pin!(quick.fuse());
+        if let Ok(Some(read)) = timeout(SUSPECT_AFTER, &mut quick).await {
+            return Ok(read);
+        }
+        tokio::select! { Some(read) = quick => Ok(read), read = self.epoch_key() => read }
     }
 
     /// Closes the store, unless it has left the epoch of `tip`, or has been closed since.
@@ -59,11 +82,8 @@ impl Client {
         loop {
             let read = self.router.retry(read_both(self.keys.epoch_key()), deadline).await?;
             *self.confirmed_at.lock() = Some(began);
-            if let Some(entry) = read.found.first().filter(|it| accompanied(&it.key).is_none()) {
-                let epoch_key = verify_companions(read.found.iter())
-                    .and_then(|()| EpochKey::decode(entry))
-                    .map_err(|error| Unavailable(error.to_string()))?;
-                return Ok(TipRead { epoch_key, etcd_revision: read.header.revision });
+            if let Some(tip) = decode_tip(&read) {
+                return tip.map_err(|error| Unavailable(error.to_string()));
             }
             let guards = vec![Compare::absent(self.keys.epoch_key())];
             let writes = write_both(self.keys.epoch_key(), Some(&EpochKey::value(Epoch(0)))).into();
@@ -106,6 +126,13 @@ impl Client {
         self.confirm(&Vec::from_iter(unsealed(&entries).map(|it| (it, at)).chain(old))).await?;
         Ok([fleet.tenants, keyrings].concat())
     }
+}
+
+/// `None` if there is no epoch key.
+fn decode_tip(read: &Ranged) -> Option<Result<TipRead, DecodeError>> {
+    let entry = read.found.first().filter(|it| accompanied(&it.key).is_none())?;
+    let epoch_key = verify_companions(read.found.iter()).and_then(|()| EpochKey::decode(entry));
+    Some(epoch_key.map(|epoch_key| TipRead { epoch_key, etcd_revision: read.header.revision }))
 }
 
 /// Every key of an epoch, each as it was at some moment.

@@ -24,7 +24,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// A member that takes longer to confirm a read is shown as not healthy.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that takes longer sets off probes. A relay calls every 200 ms, so it probes before a frozen leader is replaced.
-const SUSPECT_AFTER: Duration = Duration::from_millis(50);
+pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A read failed, as it does rather than give a stale answer.
@@ -144,6 +144,20 @@ impl Router {
                 || !probes.iter().any(|probe| matches!(probe, Probe::Pending))
         };
         self.probes.clone().wait_for(looked).await.map(|probes| others(&probes)).unwrap_or_default()
+    }
+
+    /// The members to ask for a [quorum read](super::quorum). None, unless they are the leader and a majority.
+    pub fn witnesses(&self) -> Vec<Connection> {
+        let probes = self.probes.borrow();
+        let able = probes.iter().filter_map(|probe| match probe {
+            Probe::Up(connection, status) if status.is_serving() && status.voters > 0 => {
+                Some((connection, status))
+            }
+            _ => None,
+        });
+        let count = able.clone().count() as u64;
+        let suffice = able.clone().any(|(_, it)| it.is_leader() && 2 * count > it.voters);
+        able.filter(|_| suffice).map(|(connection, _)| connection.clone()).collect()
     }
 
     pub fn address_of(&self, route: &Route) -> (&str, &Tls) {

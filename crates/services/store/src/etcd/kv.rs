@@ -56,6 +56,35 @@ impl Call for Range {
     type Response = Ranged;
 }
 
+/// Asks one member whom it takes for the leader, and the leader for a range too. Only `etcd/reads.go` answers it.
+#[derive(Clone, Message)]
+pub(crate) struct Testify {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub end: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Testimony {
+    /// With Raft's current term.
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    /// From the leader, once it has applied all that was committed when it was asked.
+    #[prost(message, repeated, tag = "2")]
+    pub found: Vec<KeyValue>,
+    #[prost(uint64, tag = "1000")]
+    pub leader: u64,
+    /// From the leader.
+    #[prost(uint64, repeated, tag = "1001")]
+    pub voters: Vec<u64>,
+}
+
+impl Call for Testify {
+    const PATH: &'static str = "/meshgate.Quorum/Testify";
+    type Response = Testimony;
+}
+
 #[derive(Clone, Message)]
 struct Put {
     #[prost(bytes = "bytes", tag = "1")]

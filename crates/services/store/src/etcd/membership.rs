@@ -120,6 +120,9 @@ pub(crate) struct Status {
     /// The operator's, which the supervisor may exceed for a while. Zero unless `etcd/quota.go` has added it.
     #[prost(uint64, tag = "1000")]
     pub lasting_quota_bytes: u64,
+    /// How many members vote. Zero unless `etcd/reads.go` has added it.
+    #[prost(uint64, tag = "1001")]
+    pub voters: u64,
 }
 
 impl Status {
