@@ -27,18 +27,19 @@ struct Contention {
 impl Turns {
     pub fn on_ticket(&mut self, view: &mut View, ticket: Ticket, now: Duration) {
         let contention = self.0.entry(ticket.tenant).or_default();
-        if let Some(head) = view.tenant(ticket.tenant).map(|tenant| tenant.head()) {
-            contention.served.insert(head.writer, head.version);
-        }
-        if contention.served.get(&ticket.server).is_some_and(|&served| served > ticket.since) {
-            return;
-        }
+        let head = view.tenant(ticket.tenant).map(|it| (it.head().writer, it.head().version));
+        contention.served.extend(head);
+        let keeps_turn = head.is_some_and(|(by, at)| by == ticket.server && at < ticket.since);
+        let is_used = contention.served.get(&ticket.server).is_some_and(|&it| it > ticket.since);
         let line = view.lines.entry(ticket.tenant).or_default();
-        if line.is_empty() {
-            contention.turn_began = now;
+        let first = line.first().map(|it| it.server);
+        if ticket == Ticket::passing(ticket.tenant, ticket.server) {
+            line.retain(|waiting| waiting.server != ticket.server);
+        } else if !is_used && line.iter().all(|waiting| waiting.server != ticket.server) {
+            line.insert(if keeps_turn { 0 } else { line.len() }, ticket);
         }
-        if line.iter().all(|waiting| waiting.server != ticket.server) {
-            line.push(ticket);
+        if line.first().map(|it| it.server) != first {
+            contention.turn_began = now;
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod batch;
+mod contention;
 mod cost;
 mod doubts;
 mod facts;

@@ -9,6 +9,7 @@ use super::{
     ANSWER_TIME, Answer, Position, Scope, Work, Write,
     addresses::Written,
     batch::{Batch, Decision, Finished},
+    contention::{Contention, Move},
     doubts::Doubts,
     jobs::{Job, Jobs},
     pace::Pace,
@@ -24,8 +25,6 @@ use crate::{
 const QUEUE_TIME: Duration = Duration::from_millis(4000);
 /// A write waits this long for a host to end a conflict. That leaves time to save its refusal under its key.
 const PATIENCE: Duration = Duration::from_millis(3000);
-/// After this many conflicts in a row, the server takes a ticket and waits for its turn.
-const LOSSES_BEFORE_TICKET: u32 = 2;
 /// A [pipelined](WriteQueue::pipelined) queue has at most this many transactions in flight.
 const MAX_IN_FLIGHT: usize = 3;
 
@@ -72,9 +71,7 @@ pub struct WriteQueue<T> {
     confirming: bool,
     /// Changes that this queue has saved and that the cache has not observed yet.
     unobserved: Option<Unobserved>,
-    last_saved: Version,
-    losses: u32,
-    has_ticket: bool,
+    contention: Contention,
     answers: Vec<(T, Answer)>,
 }
 
@@ -123,9 +120,7 @@ impl<T> WriteQueue<T> {
             conflict: None,
             confirming: false,
             unobserved: None,
-            last_saved: Version::ZERO,
-            losses: 0,
-            has_ticket: false,
+            contention: Contention::default(),
             answers: Vec::new(),
         }
     }
@@ -205,6 +200,27 @@ impl<T> WriteQueue<T> {
         self.in_flight.is_empty() && self.unobserved.is_some()
     }
 
+    /// Whether other servers have lately written the tenant too. If so, poll it after every new view.
+    pub fn is_contested(&self) -> bool {
+        self.contention.is_contested(self.now)
+    }
+
+    /// Takes back the writes in flight, if the view shows that another server has written the version that the
+    /// first of them needs. Returns whether it did, in which case their outcomes must not be given.
+    pub fn take_back_lost(&mut self, context: RequestContext<'_>) -> bool {
+        let stored = context.view.tenant(self.tenant).map(Tenant::head);
+        let is_lost = self.in_flight.front().zip(stored).is_some_and(|(first, stored)| {
+            stored.version == first.tenant.head().version
+                && stored.writer != context.settings.server
+        });
+        if is_lost {
+            let jobs = Vec::from_iter(self.in_flight.drain(..).flat_map(|it| it.jobs));
+            self.requeue(jobs.into_iter().map(|(job, _)| job));
+            self.contention.on_conflict(self.now);
+        }
+        is_lost
+    }
+
     /// The next thing to ask of the store.
     pub fn poll(&mut self, context: RequestContext<'_>) -> Option<Step> {
         self.poll_within(Scope::All, context)
@@ -221,14 +237,15 @@ impl<T> WriteQueue<T> {
     pub fn can_go_ahead(&self) -> bool {
         self.is_pipelined
             && (1..MAX_IN_FLIGHT).contains(&self.in_flight.len())
-            && !(self.must_drain || self.losses > 0 || self.queue.is_empty())
+            && self.contention.may_go_ahead(self.now)
+            && !(self.must_drain || self.queue.is_empty())
     }
 
     /// A transaction to commit beside those in flight. It is saved only if they are. Give their outcomes
     /// to [`on_outcome`](Self::on_outcome) in the order in which they were made.
     pub fn poll_ahead(&mut self, context: RequestContext<'_>) -> Option<Transaction> {
         self.catch_up(context.view);
-        self.must_drain |= !self.is_my_turn(context);
+        self.must_drain |= !self.contention.is_my_turn(self.tenant, context);
         self.can_go_ahead().then(|| self.decide_on_own_changes(Scope::All, context))?
     }
 
@@ -236,17 +253,25 @@ impl<T> WriteQueue<T> {
         let view = context.view;
         (self.pace.is_cut_short, self.must_drain) = (false, false);
         self.catch_up(view);
-        if self.queue.is_empty() || self.conflict.is_some() {
+        let announce = |ticket: Ticket| {
+            let globals = vec![GlobalKey::Ticket.holding(Some(&ticket))];
+            Step::Announce(Transaction { basis: view.revision, globals, ..Transaction::default() })
+        };
+        if self.conflict.is_some() {
             return None;
         }
-        let my_turn = self.is_my_turn(context);
-        if !self.has_ticket && (!my_turn || self.losses >= LOSSES_BEFORE_TICKET) {
-            return Some(self.take_ticket(context));
+        if !self.queue.is_empty() {
+            match self.contention.next_move(self.tenant, self.now, context) {
+                Move::Write => {}
+                Move::Ask(ticket) => return Some(announce(ticket)),
+                Move::Wait => return None,
+            }
+            if let Some(transaction) = self.decide_on_own_changes(scope, context) {
+                return Some(Step::Commit(transaction));
+            }
         }
-        if !my_turn {
-            return None;
-        }
-        self.decide_on_own_changes(scope, context).map(Step::Commit)
+        let is_done = self.queue.is_empty();
+        is_done.then(|| self.contention.pass(self.tenant, context))?.map(announce)
     }
 
     fn decide_on_own_changes(
@@ -287,21 +312,6 @@ impl<T> WriteQueue<T> {
         let met: Vec<_> =
             self.awaiting_read.extract_if(.., |(check, _)| check.is_met(view)).collect();
         self.requeue(met.into_iter().map(|(_, job)| Job { confirmed: true, ..job }));
-    }
-
-    fn is_my_turn(&self, context: RequestContext<'_>) -> bool {
-        let me = context.settings.server;
-        let mut line = context.view.lines.get(&self.tenant).into_iter().flatten();
-        let first = line.find(|ticket| ticket.server != me || ticket.since >= self.last_saved);
-        first.is_none_or(|ticket| ticket.server == me)
-    }
-
-    fn take_ticket(&mut self, RequestContext { view, settings, .. }: RequestContext<'_>) -> Step {
-        self.has_ticket = true;
-        let since = view.version(self.tenant).max(self.last_saved);
-        let ticket = Ticket { tenant: self.tenant, server: settings.server, since };
-        let globals = vec![GlobalKey::Ticket.holding(Some(&ticket))];
-        Step::Announce(Transaction { basis: view.revision, globals, ..Transaction::default() })
     }
 
     /// Decides queued jobs until they make a transaction, run out, or have taken a turn's work.
@@ -388,12 +398,16 @@ impl<T> WriteQueue<T> {
         if jobs.is_empty() {
             return None;
         }
+        let has_more = (batch.is_full() || self.pace.is_cut_short) && !self.queue.is_empty();
         let Finished { mut transaction, tenant, saved_replies, written, usage, cost } =
             batch.finish();
         debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
         for (payer, usage) in usage {
             self.rates.with(payer, self.now, |it| it.charge(usage, context.settings, self.now));
         }
+        let made = (self.tenant, tenant.head().version);
+        let ticket = self.contention.ticket_with(made, (jobs.len(), has_more), context);
+        transaction.globals.extend(ticket.map(|it| GlobalKey::Ticket.holding(Some(&it))));
         let mark = if self.is_pipelined { context.random_u64() } else { 0 };
         let follows = self.in_flight.back().map(|it| (it.tenant.head().clone(), it.mark));
         transaction.links.extend(self.is_pipelined.then_some(Link {
@@ -461,8 +475,13 @@ impl<T> WriteQueue<T> {
             let later = Vec::from_iter(self.in_flight.iter_mut().flat_map(|it| it.jobs.drain(..)));
             self.requeue(later.into_iter().map(|(job, _)| job));
         }
-        self.has_ticket = false;
-        self.losses = if outcome == Outcome::Conflict { self.losses + 1 } else { 0 };
+        match outcome {
+            Outcome::Saved(_) => {
+                self.contention.on_saved(in_flight.tenant.head().version, self.now)
+            }
+            Outcome::Conflict => self.contention.on_conflict(self.now),
+            Outcome::Refused(_) | Outcome::Unknown => self.contention.on_failure(),
+        }
         let (base, shared) = (in_flight.base, in_flight.jobs.len() > 1);
         if let Outcome::Saved(revision) = outcome {
             return self.on_saved(in_flight, revision);
@@ -486,8 +505,8 @@ impl<T> WriteQueue<T> {
     }
 
     fn on_saved(&mut self, in_flight: InFlight<T>, revision: Revision) {
-        self.last_saved = in_flight.tenant.head().version;
-        let position = Position { tenant: self.tenant, version: self.last_saved, revision };
+        let version = in_flight.tenant.head().version;
+        let position = Position { tenant: self.tenant, version, revision };
         for (job, response) in in_flight.jobs {
             self.answer(job, Answer::at(response, position));
         }
@@ -535,8 +554,7 @@ impl<T> WriteQueue<T> {
     /// Answers what has waited too long. Call it about ten times a second unless idle.
     pub fn tick(&mut self, now: Duration) {
         self.now = self.now.max(now);
-        // In case the ticket was lost, or its turn ran out.
-        self.has_ticket = false;
+        self.contention.tick();
         let flying = self.in_flight.iter_mut().flat_map(|in_flight| &mut in_flight.jobs);
         for (job, _) in flying.filter(|(job, _)| now >= job.came + ANSWER_TIME) {
             self.answers.extend(job.client.take().zip(Some(Answer::unknown())));

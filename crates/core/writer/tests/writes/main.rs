@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
 
 mod addresses;
+mod contention;
 mod device_names;
 mod hold_down;
 mod limits;

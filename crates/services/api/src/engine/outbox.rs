@@ -31,13 +31,6 @@ impl Default for Outbox {
     }
 }
 
-impl Outbox {
-    /// Whether a small transaction would leave at once.
-    pub fn keeps_up(&self) -> bool {
-        self.slots.available_permits() > 0 && self.gathered.lock().is_empty()
-    }
-}
-
 impl Engine {
     /// Sends a transaction that follows an `earlier` one.
     pub(super) async fn commit_after(
