@@ -1,7 +1,8 @@
 // Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 // It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
-// when that is a copy (copies.go), and takes part in reads of one round trip (reads.go).
+// when that is a copy (copies.go), takes part in reads of one round trip (reads.go), and keeps a tenant's transactions
+// in order (order.go).
 package main
 
 import (
@@ -144,7 +145,7 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	options := []grpc.ServerOption{
 		grpc.Creds(admittedClients{credentials.NewTLS(tls)}),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.ChainUnaryInterceptor(tellLastingQuota(), tellVoterCount(etcd)),
+		grpc.ChainUnaryInterceptor(tellLastingQuota(), tellVoterCount(etcd), keepOrder()),
 	}
 	if least := cfg.GRPCKeepAliveMinTime; least > 0 {
 		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: least}))

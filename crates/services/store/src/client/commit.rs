@@ -231,7 +231,9 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
     writes.extend(globals.flat_map(|(name, it)| write_both(keys.global(name), it.as_deref())));
 
     let then = reads.iter().cloned().chain(writes).collect();
-    let txn = TxnOrElse { guards, then, otherwise: reads };
+    let marks = transaction.links.iter().map(|it| it.mark).collect();
+    let follows = transaction.links.iter().find_map(|it| Some(it.follows.as_ref()?.1));
+    let txn = TxnOrElse { guards, then, otherwise: reads, marks, follows };
     let key_count = txn.guards.len().max(txn.then.len());
     if key_count > MAX_TRANSACTION_KEYS || txn.encoded_len() > MAX_TRANSACTION_BYTES {
         return Err(Outcome::Refused(Refusal::TooLarge));

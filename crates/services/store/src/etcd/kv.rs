@@ -230,6 +230,11 @@ pub(crate) struct TxnOrElse {
     pub then: Vec<Op>,
     #[prost(message, repeated, tag = "3")]
     pub otherwise: Vec<Op>,
+    /// Its names, and that of a transaction which should be proposed first. Only `etcd/order.go` reads them.
+    #[prost(fixed64, repeated, packed = "false", tag = "1000")]
+    pub marks: Vec<u64>,
+    #[prost(fixed64, optional, tag = "1001")]
+    pub follows: Option<u64>,
 }
 
 impl Call for TxnOrElse {

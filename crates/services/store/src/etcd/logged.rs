@@ -93,7 +93,7 @@ mod tests {
         let write = |puts, then: &[&'static str]| {
             let then = then.iter().map(|&key| Op::put(key.into(), "")).collect();
             let guards = vec![Compare::put_times("t".into(), puts)];
-            Request { transaction: Some(TxnOrElse { guards, then, otherwise: Vec::new() }) }
+            Request { transaction: Some(TxnOrElse { guards, then, ..TxnOrElse::default() }) }
         };
         let record = KeyValue { key: "t/1".into(), ..KeyValue::default() };
         for (puts, keys, is_rival) in [
@@ -114,7 +114,7 @@ mod tests {
     fn a_key_may_have_been_deleted_by_its_name_or_with_a_range() {
         let range = |key: &'static str, end: &'static str| Op::delete_range(key.into(), end.into());
         let then = vec![Op::put("a".into(), "1"), Op::delete("b".into()), range("d", "f")];
-        let it = TxnOrElse { guards: Vec::new(), then, otherwise: vec![range("x", "\0")] };
+        let it = TxnOrElse { then, otherwise: vec![range("x", "\0")], ..TxnOrElse::default() };
         let mut logged = LoggedPuts::default();
         logged.note(Request { transaction: Some(it) }.encode_to_vec().into());
         let mut keys = vec!["a", "b", "c", "d", "e", "f", "y"];
