@@ -12,5 +12,6 @@ mod identities;
 mod members;
 mod outages;
 mod reboots;
+mod routes;
 mod slowness;
 mod writer;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::client::checksum::{read_both, unsealed};
 use crate::client::keys::{Key, decode_record};
+use crate::client::quorum;
 use crate::etcd::kv::{Compact, Compare, Op, Range, Txn};
 use crate::etcd::membership::GetStatus;
 use crate::etcd::{CallError, Connection};
@@ -91,6 +92,17 @@ pub fn members_in_reach(store: &Store) -> usize {
     let router = &store.client.router;
     let count = async { 1 + router.others(&router.route().await).await.len() };
     count.now_or_never().unwrap_or(0)
+}
+
+/// Whether the client's calls and watches go to the leader just now.
+pub fn uses_leader(store: &Store) -> Option<bool> {
+    store.client.router.route().now_or_never().map(|route| route.is_leader())
+}
+
+/// etcd's revision by a read of one round trip, if a majority upholds that.
+pub async fn read_by_quorum(store: &Store) -> Option<u64> {
+    let read = quorum::read(&store.client.router, read_both(store.client.keys.epoch_key()));
+    read.await.map(|it| it.header.revision)
 }
 
 /// How many keys of epoch 0 have no checksum, the epoch key included.

@@ -13,15 +13,16 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::router::Router;
+use crate::etcd::Connection;
 use crate::etcd::kv::{Range, Ranged, Testify, Testimony};
 
 /// The members that were not needed get this long to answer.
 const STRAGGLER_TIME: Duration = Duration::from_secs(2);
 
 /// `None` if no majority agrees, or if too few members can be asked in this way.
-pub(super) async fn read(router: &Router, Range { key, end, .. }: Range) -> Option<Ranged> {
+pub(crate) async fn read(router: &Router, Range { key, end, .. }: Range) -> Option<Ranged> {
     let call = Testify { key, end };
-    let ask = |member: crate::etcd::Connection| {
+    let ask = |member: Connection| {
         let call = call.clone();
         // Not cancelled: HTTP/2 ends a connection on which many answers come for streams that were reset.
         tokio::spawn(async move { timeout(STRAGGLER_TIME, member.call(call)).await })

@@ -1,4 +1,4 @@
-//! Which member to talk to: the leader, or failing that a member that has one.
+//! Which member to talk to: the leader, unless it is silent or slow to this client, and then a member that has one.
 //!
 //! A task for each member keeps a connection and asks for its status, seldom while all is well
 //! and at once when a caller is kept waiting.
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::TIMEOUT;
 use crate::etcd::membership::{GetStatus, GetVitals, ListMembers, Member, Status, Vitals};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
+use crate::timing::{RoundTrips, timeout_awake};
 
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,6 +26,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that takes longer sets off probes. A relay calls every 200 ms, so it probes before a frozen leader is replaced.
 pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(50);
+/// A member whose probes take that long is left, if another is so many times as quick.
+const QUICKER: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A read failed, as it does rather than give a stale answer.
@@ -41,7 +44,8 @@ enum Probe {
     Down(String),
     /// Waiting will not mend it: a bad release, or bad credentials.
     Unfit(String),
-    Up(Connection, Status),
+    /// With the median time of the latest probes.
+    Up(Connection, Status, Duration),
 }
 
 /// A member to use, for as long as the term lasts.
@@ -121,7 +125,7 @@ impl Router {
     fn current(&self) -> Option<Route> {
         let probes = self.probes.borrow();
         let choice = choose(&probes)?;
-        let Probe::Up(connection, _) = &probes[choice.index] else { return None };
+        let Probe::Up(connection, _, _) = &probes[choice.index] else { return None };
         Some(Route { connection: connection.clone(), choice })
     }
 
@@ -129,7 +133,7 @@ impl Router {
     pub async fn others(&self, route: &Route) -> Vec<Route> {
         let others = |probes: &[Probe]| -> Vec<_> {
             let serving = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
-                Probe::Up(connection, status)
+                Probe::Up(connection, status, _)
                     if status.is_serving() && index != route.choice.index =>
                 {
                     let choice = Choice { term: status.term, is_leader: status.is_leader(), index };
@@ -150,13 +154,14 @@ impl Router {
     pub fn witnesses(&self) -> Vec<Connection> {
         let probes = self.probes.borrow();
         let able = probes.iter().filter_map(|probe| match probe {
-            Probe::Up(connection, status) if status.is_serving() && status.voters > 0 => {
+            Probe::Up(connection, status, _) if status.is_serving() && status.voters > 0 => {
                 Some((connection, status))
             }
             _ => None,
         });
         let count = able.clone().count() as u64;
-        let suffice = able.clone().any(|(_, it)| it.is_leader() && 2 * count > it.voters);
+        let suffice = able.clone().any(|(_, it)| it.is_leader() && 2 * count > it.voters)
+            && choose(&probes).is_some_and(|it| it.is_leader);
         able.filter(|_| suffice).map(|(connection, _)| connection.clone()).collect()
     }
 
@@ -181,14 +186,14 @@ impl Router {
     /// The latest status of the member in use.
     pub fn status(&self) -> Option<Status> {
         let probes = self.probes.borrow();
-        let Probe::Up(_, status) = &probes[choose(&probes)?.index] else { return None };
+        let Probe::Up(_, status, _) = &probes[choose(&probes)?.index] else { return None };
         Some(status.clone())
     }
 
     /// The quota of each member, if it answers and has a leader.
     pub fn quotas(&self) -> Vec<Option<u64>> {
         let quota = |probe: &Probe| match probe {
-            Probe::Up(_, status) if status.is_serving() => Some(status.quota_bytes),
+            Probe::Up(_, status, _) if status.is_serving() => Some(status.quota_bytes),
             _ => None,
         };
         self.probes.borrow().iter().map(quota).collect()
@@ -272,10 +277,10 @@ impl Router {
     pub async fn members(&self) -> Vec<MemberStatus> {
         let known = self.probes.borrow().clone();
         let ask = async |(address, last): (&String, Probe)| {
-            let probe = probe(address, &self.tls, last).await;
+            let probe = probe(address, &self.tls, last, &mut RoundTrips::default()).await;
             let (mut member, mut vitals) = (describe(address, &probe), None);
             // One whose disk hangs goes on naming its last leader, which may be itself.
-            if let (Probe::Up(connection, _), true) = (&probe, member.healthy) {
+            if let (Probe::Up(connection, _, _), true) = (&probe, member.healthy) {
                 let asked = timeout(STATUS_TIMEOUT, connection.call(GetVitals {})).await;
                 vitals = asked.ok().and_then(Result::ok);
                 let read = connection.call(ListMembers { linearizable: true });
@@ -305,13 +310,16 @@ fn blame_slow_disks(members: Vec<(MemberStatus, Option<Vitals>)>) -> Vec<MemberS
 }
 
 fn choose(probes: &[Probe]) -> Option<Choice> {
-    let choices = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
-        Probe::Up(_, status) if status.is_serving() => {
-            Some(Choice { term: status.term, is_leader: status.is_leader(), index })
+    let serving = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
+        Probe::Up(_, status, round_trip) if status.is_serving() => {
+            Some((Choice { term: status.term, is_leader: status.is_leader(), index }, *round_trip))
         }
         _ => None,
     });
-    choices.max()
+    let quickest = serving.clone().map(|(_, round_trip)| round_trip).min()?;
+    let is_quick = |round_trip| round_trip < SUSPECT_AFTER || round_trip < QUICKER * quickest;
+    let ranked = serving.map(|(choice, round_trip)| (choice.term, is_quick(round_trip), choice));
+    ranked.max().map(|(.., choice)| choice)
 }
 
 async fn keep_probing(
@@ -320,11 +328,11 @@ async fn keep_probing(
     mut suspicion: watch::Receiver<()>,
     report: impl Fn(Probe),
 ) {
-    let mut last = Probe::Pending;
+    let (mut last, mut round_trips) = (Probe::Pending, RoundTrips::default());
     loop {
         suspicion.mark_unchanged();
         let was_unfit = matches!(last, Probe::Unfit(_));
-        last = probe(&address, &tls, last).await;
+        last = probe(&address, &tls, last, &mut round_trips).await;
         if let (Probe::Unfit(reason), false) = (&last, was_unfit) {
             tracing::debug!(address, "not using this store member: {reason}");
         }
@@ -336,23 +344,24 @@ async fn keep_probing(
 
 /// A connection that failed a probe is dropped: after a partition, a new one is quicker than
 /// waiting for TCP to back off.
-async fn probe(address: &str, tls: &Tls, last: Probe) -> Probe {
+async fn probe(address: &str, tls: &Tls, last: Probe, round_trips: &mut RoundTrips) -> Probe {
     let connection = match last {
-        Probe::Up(connection, _) => connection,
-        _ => match timeout(CONNECT_TIMEOUT, Connection::open(address, tls)).await {
-            Ok(Ok(connection)) => connection,
-            Ok(Err(error @ ConnectError::Tls(_))) => return Probe::Unfit(error.to_string()),
-            Ok(Err(error)) => return Probe::Down(error.to_string()),
-            Err(_) => return Probe::Silent,
+        Probe::Up(connection, ..) => connection,
+        _ => match timeout_awake(CONNECT_TIMEOUT, Connection::open(address, tls)).await {
+            Some(Ok(connection)) => connection,
+            Some(Err(error @ ConnectError::Tls(_))) => return Probe::Unfit(error.to_string()),
+            Some(Err(error)) => return Probe::Down(error.to_string()),
+            None => return Probe::Silent,
         },
     };
-    match timeout(STATUS_TIMEOUT, connection.call(GetStatus {})).await {
-        Ok(Ok(status)) => match check_release(&status.version) {
-            Ok(()) => Probe::Up(connection, status),
+    let asked_at = Instant::now();
+    match timeout_awake(STATUS_TIMEOUT, connection.call(GetStatus {})).await {
+        Some(Ok(status)) => match check_release(&status.version) {
+            Ok(()) => Probe::Up(connection, status, round_trips.add(asked_at.elapsed())),
             Err(reason) => Probe::Unfit(reason),
         },
-        Ok(Err(error)) => Probe::Down(error.to_string()),
-        Err(_) => Probe::Silent,
+        Some(Err(error)) => Probe::Down(error.to_string()),
+        None => Probe::Silent,
     }
 }
 
@@ -365,7 +374,7 @@ fn describe(address: &str, probe: &Probe) -> MemberStatus {
         Probe::Down(reason) | Probe::Unfit(reason) => {
             MemberStatus { problem: Some(reason.clone()), ..unknown }
         }
-        Probe::Up(_, status) => MemberStatus {
+        Probe::Up(_, status, _) => MemberStatus {
             healthy: status.is_serving(),
             leader: status.is_leader(),
             version: status.version.clone(),

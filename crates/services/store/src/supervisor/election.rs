@@ -24,6 +24,7 @@ use super::peers::{Ask, Link};
 use super::state::Supervisor;
 use crate::etcd::membership::{GetStatus, ListMembers, Ping, Status};
 use crate::etcd::{Connection, RaftMessage};
+use crate::timing::timeout_awake;
 
 /// Time for a follower to log what a dead leader had already sent it.
 const SETTLE_TIME: Duration = Duration::from_millis(10);
@@ -128,10 +129,10 @@ async fn await_failure(supervisor: &Supervisor, leader: SocketAddr) -> Failure {
                 Err(_) => connect().await,
             }
         };
-        connection = match timeout(patience, ping).await {
-            Ok(Ok(connection)) => connection,
-            Ok(Err(_)) => return Failure::Dead,
-            Err(_) => return Failure::Silent,
+        connection = match timeout_awake(patience, ping).await {
+            Some(Ok(connection)) => connection,
+            Some(Err(_)) => return Failure::Dead,
+            None => return Failure::Silent,
         };
     }
 }

@@ -4,7 +4,6 @@
 //! follower's supervisor compares the members. If a majority would be far quicker than the leader, the first
 //! of those takes over. Where all are as slow, as under overload, the leader stays.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -17,13 +16,11 @@ use super::election::post;
 use super::state::Supervisor;
 use crate::etcd::RaftMessage;
 use crate::etcd::membership::{GetVitals, MoveLeader, Status, Vitals};
+use crate::timing::RoundTrips;
 
 /// The pause between two questions to a member varies, so that they do not keep step with a throttle.
 const PAUSE_MS: std::ops::Range<u64> = 80..200;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A member's round trip is the median of so many.
-const ROUND_TRIPS: usize = 7;
 
 /// A leader is starved or far away from this round trip on, if a majority is so many times as quick.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(25);
@@ -87,15 +84,12 @@ pub(super) async fn relieve(supervisor: &Supervisor, status: &Status, leader: us
 
 async fn measure(supervisor: &Supervisor, member: usize, paces: &Mutex<Vec<Option<Pace>>>) {
     loop {
-        let mut round_trips = VecDeque::from([Duration::ZERO; ROUND_TRIPS]);
+        let mut round_trips = RoundTrips::default();
         if let Ok(etcd) = supervisor.connect(supervisor.config.args.members[member].address).await {
             let mut asked_at = Instant::now();
             while let Ok(Ok(vitals)) = timeout(ANSWER_TIMEOUT, etcd.call(GetVitals {})).await {
-                round_trips.pop_front();
-                round_trips.push_back(asked_at.elapsed());
-                let mut sorted = Vec::from(round_trips.clone());
-                sorted.sort();
-                paces.lock()[member] = Some(Pace { vitals, round_trip: sorted[ROUND_TRIPS / 2] });
+                let round_trip = round_trips.add(asked_at.elapsed());
+                paces.lock()[member] = Some(Pace { vitals, round_trip });
                 sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
                 asked_at = Instant::now();
             }
