@@ -28,6 +28,11 @@ impl<K: Ord> Shares<K> {
         self.capacity
     }
 
+    /// Users keep what they hold, even if that is now too much.
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
     /// What all users hold.
     pub fn total(&self) -> usize {
         self.total

@@ -26,10 +26,11 @@ const TENANTS: usize = 100;
 const ZIPF: f64 = 1.7;
 /// The calls of a step's first second open connections, and are not counted.
 const WARM_UP: Duration = Duration::from_secs(1);
-const COUNTERS: [&str; 3] = [
+const COUNTERS: [&str; 4] = [
     r#"meshgate_api_transactions_total{outcome="saved"}"#,
     r#"meshgate_api_transactions_total{outcome="conflict"}"#,
     "meshgate_api_turns_asked_total",
+    "meshgate_api_transaction_seconds_sum",
 ];
 
 struct Tenant {
@@ -54,6 +55,8 @@ async fn main() -> Result<()> {
     let layout = Layout::plan(&shape, &[loopback.machine()], PortRange::default())?;
     let mut options = Options::new(layout, dir, Secret::new("churn"))?;
     options.api_flags.push("--default-quotas=port=-1".into());
+    // Or a client that falls behind would spend the machine on handshakes.
+    options.tls = false;
     let cluster = Cluster::start(options).await?;
     let tenants = try_join_all((0..TENANTS).map(|it| add_tenant(cluster.admin(), it))).await?;
     for step in steps {
@@ -129,10 +132,11 @@ async fn measure(
             format!("{kind:?}")
         );
     }
-    let [saved, lost, tickets, api, store] =
+    let [saved, lost, tickets, in_store, api, store] =
         std::array::from_fn(|it| (after[it] - before[it]) / seconds);
+    let mean = in_store / (saved + lost) * 1e3;
     println!(
-        "  a second: {saved:.0} transactions, {lost:.0} conflicts, {tickets:.0} tickets; \
+        "  a second: {saved:.0} transactions of {mean:.0} ms, {lost:.0} conflicts, {tickets:.0} tickets; \
          cores: API {api:.2}, store {store:.2}"
     );
     Ok(())

@@ -16,11 +16,7 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// A turn has at most this many transactions, since another server's moves wait for it.
 const MAX_TURN: u32 = 6;
 /// A server that has gathered this many writes while it waited will probably have more by its next turn.
-const BUSY_WRITES: usize = 2;
-
-pub fn knob(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
+const BUSY_WRITES: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Contention {
@@ -34,6 +30,8 @@ pub(super) struct Contention {
     has_waited: bool,
     /// The transactions of this turn, if the last of them has promised another.
     kept: u32,
+    /// Its last transaction has put it at the end of the line.
+    has_handed_on: bool,
     /// The tickets that came before its last change are known only once the view has that change.
     awaits_own_change: bool,
 }
@@ -50,9 +48,9 @@ impl Contention {
         now < self.contested_until
     }
 
-    /// Whether a transaction may follow those in flight. Others would lose to each one that they cannot foresee.
-    pub fn may_go_ahead(&self, now: Duration) -> bool {
-        self.kept > 0 || self.losses == 0 && (!self.is_contested(now) || knob("PIPE", 0) == 1)
+    /// Whether a transaction may follow those in flight. Not once the turn has been handed on.
+    pub fn may_go_ahead(&self) -> bool {
+        self.kept > 0 || self.losses == 0 && !self.has_handed_on
     }
 
     pub fn is_my_turn(&self, tenant: TenantId, context: RequestContext<'_>) -> bool {
@@ -67,7 +65,7 @@ impl Contention {
         context: RequestContext<'_>,
     ) -> Move {
         let (version, server) = (context.view.version(tenant), context.settings.server);
-        if self.awaits_own_change && self.kept == 0 && version < self.last_saved {
+        if self.awaits_own_change && version < self.last_saved {
             return Move::Wait;
         }
         let is_my_turn = self.is_my_turn(tenant, context);
@@ -75,7 +73,7 @@ impl Contention {
             self.meet_rival(now);
         }
         let has_ticket = self.has_asked || self.line(tenant, context).any(|it| it.server == server);
-        if !has_ticket && (!is_my_turn || self.losses >= knob("LOSSES", LOSSES_BEFORE_TICKET)) {
+        if !has_ticket && (!is_my_turn || self.losses >= LOSSES_BEFORE_TICKET) {
             self.has_asked = true;
             return Move::Ask(Ticket { tenant, server, since: version.max(self.last_saved) });
         }
@@ -100,21 +98,20 @@ impl Contention {
         (writes, has_more): (usize, bool),
         context: RequestContext<'_>,
     ) -> Option<Ticket> {
-        self.has_passed = false;
+        (self.has_passed, self.has_handed_on) = (false, false);
         if !self.has_waited || context.view.format < Format::FIFTH {
             return None;
         }
-        let is_busy =
-            self.kept > 0 || has_more || writes >= knob("BUSY", BUSY_WRITES as u32) as usize;
-        self.kept =
-            if has_more && self.kept + 1 < knob("TURN", MAX_TURN) { self.kept + 1 } else { 0 };
-        self.has_waited = self.kept > 0;
-        let since = if self.kept > 0 { version.next(version.epoch()) } else { version };
+        let is_busy = self.kept > 0 || has_more || writes >= BUSY_WRITES;
+        let keeps_turn = has_more && self.kept + 1 < MAX_TURN;
+        self.kept = if keeps_turn { self.kept + 1 } else { 0 };
+        (self.has_waited, self.has_handed_on) = (keeps_turn, is_busy && !keeps_turn);
+        let since = if keeps_turn { version.next(version.epoch()) } else { version };
         is_busy.then_some(Ticket { tenant, server: context.settings.server, since })
     }
 
-    pub fn on_saved(&mut self, version: Version, now: Duration) {
-        (self.last_saved, self.awaits_own_change) = (version, self.is_contested(now));
+    pub fn on_saved(&mut self, version: Version) {
+        (self.last_saved, self.awaits_own_change) = (version, self.has_handed_on);
         (self.losses, self.has_asked) = (0, false);
     }
 
@@ -123,7 +120,7 @@ impl Contention {
         self.meet_rival(now);
     }
 
-    /// A transaction was refused, or its outcome is unknown.
+    /// A transaction was not saved, or may not have been, through no doing of another server.
     pub fn on_failure(&mut self) {
         (self.losses, self.kept, self.has_asked) = (0, 0, false);
     }

@@ -1,6 +1,7 @@
 //! Turns writes into transactions, and the store's outcomes into answers.
 
 mod addresses;
+mod backlog;
 mod batch;
 mod contention;
 mod cost;

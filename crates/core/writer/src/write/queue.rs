@@ -83,6 +83,8 @@ struct InFlight<T> {
     written: Written,
     cost: usize,
     mark: u64,
+    /// It was sent while another was in flight.
+    is_ahead: bool,
     /// One before it may not have been saved.
     is_orphan: bool,
 }
@@ -237,7 +239,7 @@ impl<T> WriteQueue<T> {
     pub fn can_go_ahead(&self) -> bool {
         self.is_pipelined
             && (1..MAX_IN_FLIGHT).contains(&self.in_flight.len())
-            && self.contention.may_go_ahead(self.now)
+            && self.contention.may_go_ahead()
             && !(self.must_drain || self.queue.is_empty())
     }
 
@@ -416,8 +418,17 @@ impl<T> WriteQueue<T> {
             follows,
         }));
         let is_orphan = false;
-        let sent = InFlight { jobs, base, tenant, saved_replies, written, cost, mark, is_orphan };
-        self.in_flight.push_back(sent);
+        self.in_flight.push_back(InFlight {
+            jobs,
+            base,
+            tenant,
+            saved_replies,
+            written,
+            cost,
+            mark,
+            is_ahead,
+            is_orphan,
+        });
         Some(transaction)
     }
 
@@ -475,12 +486,13 @@ impl<T> WriteQueue<T> {
             let later = Vec::from_iter(self.in_flight.iter_mut().flat_map(|it| it.jobs.drain(..)));
             self.requeue(later.into_iter().map(|(job, _)| job));
         }
+        // etcd may have taken two in the wrong order. Sending it again would not do: all that are sent
+        // meanwhile would overtake it in turn, for as long as the tenant stays busy.
+        let was_early = in_flight.is_ahead && !in_flight.is_orphan;
         match outcome {
-            Outcome::Saved(_) => {
-                self.contention.on_saved(in_flight.tenant.head().version, self.now)
-            }
-            Outcome::Conflict => self.contention.on_conflict(self.now),
-            Outcome::Refused(_) | Outcome::Unknown => self.contention.on_failure(),
+            Outcome::Saved(_) => self.contention.on_saved(in_flight.tenant.head().version),
+            Outcome::Conflict if !was_early => self.contention.on_conflict(self.now),
+            _ => self.contention.on_failure(),
         }
         let (base, shared) = (in_flight.base, in_flight.jobs.len() > 1);
         if let Outcome::Saved(revision) = outcome {
@@ -489,7 +501,7 @@ impl<T> WriteQueue<T> {
         let jobs = in_flight.jobs.into_iter().map(|(job, _)| job);
         let answer = match outcome {
             Outcome::Conflict => {
-                self.conflict = Some((Check::Wanted, base));
+                self.conflict = (!was_early).then_some((Check::Wanted, base));
                 return self.requeue(jobs);
             }
             Outcome::Refused(Refusal::TooLarge | Refusal::OverEtcdLimit) if shared => {

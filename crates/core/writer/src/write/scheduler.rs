@@ -12,8 +12,8 @@ use std::{
 
 use meshgate_model::{TenantId, TokenBucket};
 
-use super::{Answer, Scope, Work, window::Window};
-use crate::{Settings, Shares};
+use super::{Answer, Scope, Work, backlog::Backlog, window::Window};
+use crate::Settings;
 
 /// A quiet tenant saves up this much work, about ten small transactions. While that lasts it goes
 /// ahead of the busy ones, and into a wider window, so it seldom waits at all.
@@ -21,8 +21,6 @@ const CREDIT: u64 = 64;
 const WIDER_BY: usize = 768;
 /// What a transaction costs beside its writes.
 const TRANSACTION_COST: usize = 4;
-/// A tenant may have this many writes waiting however many others have.
-const MIN_BACKLOG: usize = 8;
 /// A tenant is modest while it offers no more writes than this, a second and at once. Refused ones count.
 const MODEST_WRITES_PER_S: usize = 40;
 const MODEST_BURST: usize = 16;
@@ -33,8 +31,7 @@ const OVERDRAFT: u64 = 1024;
 /// One for each server. A tenant's write queue is polled only while that tenant has a turn.
 #[derive(Debug)]
 pub struct Scheduler {
-    /// The writes that were admitted and are not yet answered.
-    backlog: Shares<TenantId>,
+    backlog: Backlog,
     tenants: BTreeMap<TenantId, Account>,
     waiting: BTreeSet<Place>,
     /// The latest start of any turn that has been granted.
@@ -91,7 +88,7 @@ impl Scheduler {
     /// With nothing under way.
     pub fn new(settings: &Settings) -> Self {
         Self {
-            backlog: Shares::new(settings.max_queued_writes),
+            backlog: Backlog::new(settings.max_queued_writes),
             tenants: BTreeMap::new(),
             waiting: BTreeSet::new(),
             virtual_time: CREDIT + OVERDRAFT,
@@ -111,27 +108,22 @@ impl Scheduler {
         account.offered.charge(1, MODEST_WRITES_PER_S, now);
         let burst = Duration::from_secs(MODEST_BURST as u64) / MODEST_WRITES_PER_S as u32;
         account.is_modest = account.offered.time_to_fill(now) <= burst;
-        let payer = work.payer();
-        if self.backlog.held_by(&payer) >= MIN_BACKLOG && !self.backlog.has_room(&payer, 1) {
-            return Err(Overloaded);
-        }
-        self.backlog.take(payer, 1);
-        Ok(true)
+        self.backlog.admit(work.payer(), now).then_some(true).ok_or(Overloaded)
     }
 
     /// So many of a [payer's](Work::payer) writes have left the backlog.
     pub fn answered(&mut self, tenant: TenantId, writes: usize) {
-        self.backlog.give_back(&tenant, writes);
+        self.backlog.answered(tenant, writes);
     }
 
     /// How many writes are in the backlog.
     pub fn backlog(&self) -> usize {
-        self.backlog.total()
+        self.backlog.writes.total()
     }
 
     /// How many of them are this tenant's.
     pub fn backlog_of(&self, tenant: TenantId) -> usize {
-        self.backlog.held_by(&tenant)
+        self.backlog.writes.held_by(&tenant)
     }
 
     /// What the tenant may send now. If nothing, it waits for [`grant`](Self::grant) to name it.
@@ -173,7 +165,7 @@ impl Scheduler {
     }
 
     fn expected_cost(&self, tenant: TenantId) -> usize {
-        TRANSACTION_COST + self.backlog.held_by(&tenant)
+        TRANSACTION_COST + self.backlog.writes.held_by(&tenant)
     }
 
     fn begin(&mut self, Place { start, tenant, .. }: Place, scope: Scope) {

@@ -156,7 +156,7 @@ impl Model {
                 base_url: "",
             };
             let queue = queues.get_mut(&TenantId::of_project("a")).unwrap();
-            if std::env::var("LATE").is_err() && queue.take_back_lost(context) {
+            if queue.take_back_lost(context) {
                 self.in_flight[server].clear();
             }
             let ahead = queue.can_go_ahead().then(|| queue.poll_ahead(context)).flatten();
@@ -191,28 +191,16 @@ impl Model {
 }
 
 #[test]
-fn table() {
-    for (servers, rate) in [
-        (1, 0.4),
-        (1, 5.0),
-        (1, 100.0),
-        (2, 0.1),
-        (2, 0.4),
-        (2, 1.0),
-        (2, 5.0),
-        (2, 100.0),
-        (3, 0.4),
-        (3, 5.0),
-        (3, 100.0),
-    ] {
-        let writes = if rate > 50.0 { 10_000 } else { 2000 };
-        let model = Model::run(servers, rate, writes);
-        let [p50, p90, p99] = [50, 90, 99].map(|it| model.percentile(it));
+fn a_tenants_writes_take_a_few_round_trips_at_any_rate_and_through_any_number_of_servers() {
+    for (servers, rate) in (1..=3).flat_map(|servers| [0.4, 5.0, 100.0].map(|it| (servers, it))) {
+        let model = Model::run(servers, rate, if rate > 50.0 { 6000 } else { 1000 });
+        let [p50, p99] = [50, 99].map(|it| model.percentile(it));
+        let (conflicts, tickets) = (model.conflicts, model.tickets);
         println!(
-            "{servers} servers {rate:5}: {p50:5.1} {p90:5.1} {p99:5.1}  saved {} conflicts {} tickets {}",
-            model.rig.store.log.len() - model.tickets,
-            model.conflicts,
-            model.tickets
+            "{servers} servers, {rate}: {p50:.1}, {p99:.1}; {conflicts} conflicts, {tickets} tickets"
         );
+        assert!(p99 < [4.0, 7.5, 10.0][servers - 1]);
+        // Busy servers hand the turn on with their changes.
+        assert!(rate < 1.0 || conflicts + tickets < 40);
     }
 }

@@ -26,6 +26,13 @@ fn poll_ahead(rig: &mut Rig, server: usize) -> Option<Transaction> {
     queues.get_mut(&TenantId::of_project("a"))?.poll_ahead(context)
 }
 
+fn take_back_lost(rig: &mut Rig, server: usize) -> bool {
+    let Server { cache, settings, queues, random } = &mut rig.servers[server];
+    let context =
+        RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
+    queues.get_mut(&TenantId::of_project("a")).unwrap().take_back_lost(context)
+}
+
 fn new_port(rig: &mut Rig, server: usize, network: &str, name: &str) -> usize {
     let port = json!({"network_id": network, "name": name, "binding:host_id": "host-0"});
     rig.submit(server, write("admin", "POST", "ports", json!({"port": port}), Some(name)))
@@ -46,11 +53,29 @@ fn a_write_leaves_while_the_one_before_is_in_flight() {
     assert_eq!([first, second].map(|it| rig.answer(it).unwrap().response.status), [201; 2]);
 }
 
+#[test]
+fn writes_that_overtook_the_one_before_are_sent_again_together_and_at_once() {
+    let (mut rig, network) = pipelined();
+    let mut calls = vec![new_port(&mut rig, 0, &network, "first")];
+    let [(_, Step::Commit(first))] = &rig.poll(0)[..] else { panic!() };
+    let later = ["second", "third"].map(|name| {
+        calls.push(new_port(&mut rig, 0, &network, name));
+        poll_ahead(&mut rig, 0).unwrap()
+    });
+    let [second, first, third] = [&later[0], first, &later[1]].map(|it| rig.store.commit(it));
+    [first, second, third].into_iter().for_each(|it| rig.queue(0, "a").on_outcome(it));
+    let steps = rig.poll(0);
+    assert!(matches!(steps[..], [(_, Step::Commit(_))]), "{steps:?}");
+    rig.execute(0, steps);
+    assert_eq!(rig.poll(0), []);
+    assert!(calls.iter().all(|&it| rig.answer(it).unwrap().response.status == 201));
+}
+
 /// Two servers send the same few keys. The store takes transactions in any order, refuses some, and
 /// takes others long after their servers have given up on them.
 #[test]
 fn every_answer_is_true_whatever_becomes_of_the_transactions_in_flight() {
-    let mut saved_ahead = 0;
+    let (mut saved_ahead, mut taken_back) = (0, 0);
     for seed in 0..300 {
         let ((mut rig, network), mut random) = (pipelined(), SplitMix::new(seed));
         let mut below = |limit: usize| random.next_u64() as usize % limit;
@@ -84,6 +109,10 @@ fn every_answer_is_true_whatever_becomes_of_the_transactions_in_flight() {
             while let Some((_, outcome)) = sent.pop_front_if(|it| it.1.is_some()) {
                 rig.queue(server, "a").on_outcome(outcome.unwrap());
             }
+            if below(2) == 0 && take_back_lost(&mut rig, server) {
+                abandoned.extend(sent.drain(..).filter(|it| it.1.is_none()).map(|it| it.0));
+                taken_back += 1;
+            }
             sent.extend(poll_ahead(&mut rig, server).map(|it| (it, None)));
             for (tenant, step) in rig.poll(server) {
                 match step {
@@ -113,5 +142,5 @@ fn every_answer_is_true_whatever_becomes_of_the_transactions_in_flight() {
         }
         assert!(by_name.keys().all(|it| may_exist.contains(it)), "seed {seed}");
     }
-    assert!(saved_ahead > 100, "{saved_ahead}");
+    assert!(saved_ahead > 100 && taken_back > 100, "{saved_ahead}, {taken_back}");
 }

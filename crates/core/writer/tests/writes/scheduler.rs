@@ -178,3 +178,36 @@ fn a_burst_of_3000_writes_and_3000_moves_is_not_refused() {
     let done = model.tenants.values().map(|tenant| tenant.took.len() + tenant.moves_took.len());
     assert_eq!((done.sum::<usize>(), model.scheduler.backlog()), (6000, 0));
 }
+
+#[test]
+fn past_its_limit_a_server_refuses_what_would_wait_long_and_saves_as_much() {
+    // One transaction of 500 writes in 250 ms.
+    let mut model = Model { latency: 225, ..Model::new() };
+    for _ in 0..10_000 {
+        model.offer(0, 3);
+        model.pass_a_millisecond();
+    }
+    let Tenant { refused, took, .. } = &model.tenants[&0];
+    let slowest = took.iter().max().unwrap();
+    assert!(*refused > 0 && took.len() > 18_000 && *slowest < 1000, "{}, {slowest} ms", took.len());
+}
+
+#[test]
+fn an_uneven_network_does_not_close_the_window() {
+    let mut scheduler = Scheduler::new(&Settings::default());
+    let mut send = |id, took| {
+        let id = TenantId(id);
+        assert_eq!(scheduler.ask(id, false), Some(Scope::All), "{id} waits");
+        scheduler.sent(id, 4);
+        if let Some(ms) = took {
+            scheduler.saved(id, Duration::from_millis(ms));
+            scheduler.end_turn(id);
+        }
+    };
+    // One tenant writes much, beside one more transaction in flight after every eight of its own.
+    send(0, Some(4));
+    for other in 1..40 {
+        [5, 30, 12, 9, 40, 15, 11, 25].into_iter().for_each(|ms| send(0, Some(ms)));
+        send(other, None);
+    }
+}

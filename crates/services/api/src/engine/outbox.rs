@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meshgate_model::{Outcome, Transaction};
+use meshgate_model::{Outcome, TenantId, Transaction};
 use meshgate_writer::GroupCommit;
 use parking_lot::Mutex;
 use tokio::{
@@ -31,20 +31,22 @@ impl Default for Outbox {
     }
 }
 
+impl Outbox {
+    /// Whether a transaction of this tenant has yet to leave, so that the next would overtake it.
+    pub fn holds(&self, tenant: TenantId) -> bool {
+        self.gathered.lock().iter().flat_map(|(it, _)| &it.changes).any(|it| it.tenant == tenant)
+    }
+}
+
 impl Engine {
     /// Sends a transaction that follows an `earlier` one.
     pub(super) async fn commit_after(
         self: Arc<Self>,
         transaction: Transaction,
-        earlier: impl Future<Output = Outcome> + Clone,
+        earlier: impl Future,
     ) -> Outcome {
         let (_slot, sent) = (self.outbox.slots.try_acquire(), self.now());
-        let outcome = self.store.commit_after(&transaction, earlier.clone()).await;
-        // etcd may have taken the two in the wrong order.
-        if outcome == Outcome::Conflict && matches!(earlier.await, Outcome::Saved(_)) {
-            return self.send(&transaction).await;
-        }
-        self.count(outcome, sent)
+        self.count(self.store.commit_after(&transaction, earlier).await, sent)
     }
 
     pub(super) async fn commit(self: Arc<Self>, transaction: Transaction) -> Outcome {

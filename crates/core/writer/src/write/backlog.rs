@@ -1,0 +1,56 @@
+//! The writes that a server has admitted and not yet answered.
+//!
+//! A burst may fill it. But a backlog that stays only makes every write late, so that is held to a second's work.
+
+use std::time::Duration;
+
+use meshgate_model::TenantId;
+
+use crate::Shares;
+
+/// A tenant may have this many writes waiting however many others have.
+const MIN_SHARE: usize = 8;
+/// A backlog stands if it has been longer than this for a whole period.
+const STANDING: usize = 128;
+const PERIOD: Duration = Duration::from_millis(500);
+/// It keeps this much room however little was answered, as during an election.
+const MIN_CAPACITY: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct Backlog {
+    pub writes: Shares<TenantId>,
+    most: usize,
+    period_began: Duration,
+    /// In this period.
+    shortest: usize,
+    answered: usize,
+}
+
+impl Backlog {
+    pub fn new(most: usize) -> Self {
+        let writes = Shares::new(most);
+        Self { writes, most, period_began: Duration::ZERO, shortest: 0, answered: 0 }
+    }
+
+    /// Returns whether there was room for the write.
+    pub fn admit(&mut self, payer: TenantId, now: Duration) -> bool {
+        let elapsed = now.saturating_sub(self.period_began);
+        if elapsed >= PERIOD {
+            let rate = (self.answered as f64 / elapsed.as_secs_f64()) as usize;
+            let wanted = if self.shortest > STANDING { rate.max(MIN_CAPACITY) } else { self.most };
+            self.writes.set_capacity(wanted.min(self.most));
+            (self.period_began, self.shortest, self.answered) = (now, self.writes.total(), 0);
+        }
+        let has_room = self.writes.held_by(&payer) < MIN_SHARE || self.writes.has_room(&payer, 1);
+        if has_room {
+            self.writes.take(payer, 1);
+        }
+        has_room
+    }
+
+    pub fn answered(&mut self, payer: TenantId, writes: usize) {
+        self.writes.give_back(&payer, writes);
+        self.answered += writes;
+        self.shortest = self.shortest.min(self.writes.total());
+    }
+}
