@@ -1,0 +1,59 @@
+# One busy tenant, and several API servers
+
+**The problem.** On 87 machines at 1,000 changes a second, half of them in one tenant, that tenant's writes waited 0.8 s in the API servers, and the run collapsed.
+At Corvale's own rate a tenth of the boots waited 33 ms there. [On one machine](writes.md) a tenant had done 9,000 writes a second through two servers.
+
+One machine hid it, because its round trips take no time. `benchmarks/delayed` now delays every TCP packet of a cluster, and the launcher's example `churn`
+sends it writes at random times. With a round trip of 10 ms that varies as the borrowed machines' did, 0.4.0 took 96 ms at the median through one server, and 199 through two.
+At 2,000 writes a second one server still took 140 ms, and two took 3.7 s and saved only half.
+
+## Four causes
+
+1. **A turn saved one transaction of 192 records.** Servers that collide take turns, and a turn passes on in two round trips. So a tenant's rate was 192 records in that time, at best.
+2. **The turns themselves collided.** A server took its next ticket only after its change was saved, so the next in line never saw it in time, and went on writing. A quarter of all transactions were lost.
+3. **Once a transaction had overtaken the one before it, all later ones did.** It was sent again after that one's answer. The next, which had left meanwhile, failed for that reason, and so on for as long as the tenant stayed busy.
+   No counter showed this, because only the second attempt was counted.
+4. **The window took an uneven network for a queue in the store.** It compared each transaction with nearly the quickest ever seen, and shrank to its least size. Small tenants then waited for it.
+
+## The turns
+
+`writer/tests/writes/contention.rs` runs the real queues against a model of the delays, in which deciding takes no time. Figures are a write's p50 and p99 in the server, in round trips, with two servers.
+Two is the least possible. The rate is in writes for each round trip. Commit KNOBS reads each variant from the environment.
+
+| | at 0.4 | at 5 | at 100 | lost transactions and tickets, at 5 |
+|---|---|---|---|---|
+| one server, for comparison | 2.0, 2.8 | 2.4, 3.6 | 2.5, 3.7 | 0 |
+| much like 0.4.0 | 2.2, 9.9 | 4.5, 9.4 | **9.6, 48** | 318 |
+| all four changes below | 2.6, 7.7 | 4.0, 6.5 | 4.2, 6.8 | 14 |
+| but a turn has one transaction, and not up to six | the same | the same | 7.1, 11.3 | 14 |
+| but a busy server's change does not carry its next ticket | 2.5, 7.2 | 4.0, 10.4 | 4.3, 8.4 | 260 |
+| but a loser waits for its own answer, although the watch has shown the winner | 2.9, 10.1 | 4.1, 6.6 | 4.2, 8.8 | 11 |
+| but a transaction may follow one in flight | 2.2, 6.4 | 4.2, 9.2 | 4.3, 8.7 | 329 |
+| all four, and a ticket after one loss and not two | 2.7, 7.8 | 4.0, 6.5 | 4.2, 7.2 | 14 |
+| **kept:** a transaction may follow, unless the one in flight has handed the turn on | KEPT |
+
+A server counts as busy from three writes in a turn. With one, the conflicts at 0.4 fell by a quarter, but turns that came with nothing to write made every figure worse. Such a turn is passed on by a ticket without a version.
+The tickets have 0.4.0's form, and the new uses begin with format 5.
+
+**Not built: sending a tenant's writes to one home server.** It would cost half of them one more round trip, and so reach about 3 and 4.6 where turns reach 4 and 6.5. But servers would need a port and credentials for each other, and a stalled home would
+delay all of the tenant's writes. Turns would have to stay for that case. They are what is left between two servers and one.
+
+## The order of transactions
+
+**A wrong turn.** I first let a transaction follow one that still waited for a group commit. It then always overtook, and one server took 68 ms at the median where 0.4.0 took 27. That is how cause 3 came to light.
+
+A transaction that has overtaken is now decided again, together with all that wait, which ends the chain. That gave 32 ms, and showed 55 such transactions a second: of two calls that arrive together, Go runs the later first.
+`etcd/order.go` now holds a transaction until the one that it builds on is about to be proposed. That left one a second, and 23 ms. etcd has no hook for that moment, so the file uses the first look at the call's context. If an
+upgrade of etcd moves that, the cost is time, and `meshgate_api_transactions_total{outcome="conflict"}` shows it.
+
+A busy tenant's transactions no longer wait for the outbox to keep up, and a contested tenant's stay out of group commits, where each conflict cost all others a second attempt. Those two, and the window, were not timed apart.
+The window now follows the best of eight transactions, and its least size grows with the distance.
+
+## Past the limit
+
+A project could have 4,096 writes waiting, for up to 4 s, and each of them then got 503. A burst may still do that. A backlog that stands for half a second is now held to a second's work, of which a project gets half.
+In the scheduler's model, at one and a half times the capacity, no write then waits for a second, and as many are saved.
+
+## The result
+
+RESULT
