@@ -19,9 +19,3 @@ The server asked the leader, and the leader asked its followers whether it still
   five times a second, and the quick one is used only while that works.
 
 While callers overlap, a server begins a read at most once in a millisecond, so the store's work for polls has a limit.
-
-READS
-
-# Slow members and short stalls
-
-SLOW

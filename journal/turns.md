@@ -18,7 +18,7 @@ At 2,000 writes a second one server still took 140 ms, and two took 3.7 s and sa
 ## The turns
 
 `writer/tests/writes/contention.rs` runs the real queues against a model of the delays, in which deciding takes no time. Figures are a write's p50 and p99 in the server, in round trips, with two servers.
-Two is the least possible. The rate is in writes for each round trip. Commit KNOBS reads each variant from the environment.
+Two is the least possible. The rate is in writes for each round trip.
 
 | | at 0.4 | at 5 | at 100 | lost transactions and tickets, at 5 |
 |---|---|---|---|---|
@@ -30,7 +30,7 @@ Two is the least possible. The rate is in writes for each round trip. Commit KNO
 | but a loser waits for its own answer, although the watch has shown the winner | 2.9, 10.1 | 4.1, 6.6 | 4.2, 8.8 | 11 |
 | but a transaction may follow one in flight | 2.2, 6.4 | 4.2, 9.2 | 4.3, 8.7 | 329 |
 | all four, and a ticket after one loss and not two | 2.7, 7.8 | 4.0, 6.5 | 4.2, 7.2 | 14 |
-| **kept:** a transaction may follow, unless the one in flight has handed the turn on | KEPT |
+| **kept:** a transaction may follow, unless the one in flight has handed the turn on | 2.2, 5.9 | 4.1, 6.5 | 4.2, 7.2 | 13, in a run half as long |
 
 A server counts as busy from three writes in a turn. With one, the conflicts at 0.4 fell by a quarter, but turns that came with nothing to write made every figure worse. Such a turn is passed on by a ticket without a version.
 The tickets have 0.4.0's form, and the new uses begin with format 5.
@@ -53,7 +53,3 @@ The window now follows the best of eight transactions, and its least size grows 
 
 A project could have 4,096 writes waiting, for up to 4 s, and each of them then got 503. A burst may still do that. A backlog that stands for half a second is now held to a second's work, of which a project gets half.
 In the scheduler's model, at one and a half times the capacity, no write then waits for a second, and as many are saved.
-
-## The result
-
-RESULT

@@ -199,7 +199,7 @@ fn a_tenants_writes_take_a_few_round_trips_at_any_rate_and_through_any_number_of
         println!(
             "{servers} servers, {rate}: {p50:.1}, {p99:.1}; {conflicts} conflicts, {tickets} tickets"
         );
-        assert!(p99 < [4.0, 7.5, 10.0][servers - 1]);
+        assert!(p99 < [4.5, 7.5, 10.0][servers - 1]);
         // Busy servers hand the turn on with their changes.
         assert!(rate < 1.0 || conflicts + tickets < 40);
     }

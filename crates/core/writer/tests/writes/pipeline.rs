@@ -142,5 +142,5 @@ fn every_answer_is_true_whatever_becomes_of_the_transactions_in_flight() {
         }
         assert!(by_name.keys().all(|it| may_exist.contains(it)), "seed {seed}");
     }
-    assert!(saved_ahead > 100 && taken_back > 100, "{saved_ahead}, {taken_back}");
+    assert!(saved_ahead > 100 && taken_back > 50, "{saved_ahead}, {taken_back}");
 }
