@@ -7,7 +7,7 @@ use std::{
     collections::VecDeque, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
-use meshgate_datapath::overload::CpuUse;
+use meshgate_datapath::overload::Work;
 use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
 use meshgate_model::{Generation, ObjectRef, TenantId, Version};
 use meshgate_testkit::{
@@ -162,7 +162,7 @@ impl World {
         let (index, now) = (usize::from(choice & 1), self.now);
         let arrival = Arrival::after(self.waited, now);
         if !self.waited.is_zero() {
-            self.agents.iter_mut().for_each(|it| it.load().note_cpu(CpuUse::FULL, now));
+            self.agents.iter_mut().for_each(|it| it.load().note_work(Work::FULL, now));
         }
         let port = ObjectRef {
             tenant: TENANT,

@@ -32,7 +32,6 @@ pub struct Gauges {
     worker: u8,
     /// For [`Load`], and for the assignment of ports to workers.
     meters: [CpuMeter; 2],
-    has_caught_up: bool,
     /// Of this machine. They share its cores and its link.
     agents: f32,
     cores: f32,
@@ -69,7 +68,6 @@ impl Gauges {
         Self {
             worker,
             meters: [CpuMeter { read_at: clock::now(), cpu_time: clock::thread_cpu_time() }; 2],
-            has_caught_up: true,
             agents,
             cores: (cores / agents).min(1.0),
             link_rate: args.link_mbit_s.map(|it| underlay::bytes_per_s(it.get())),
@@ -77,11 +75,6 @@ impl Gauges {
             is_reading: false,
             last: None,
         }
-    }
-
-    /// The worker has nothing left to read.
-    pub fn note_caught_up(&mut self) {
-        self.has_caught_up = true;
     }
 
     /// It has looked for packets for this long, which is no load. A longer time is that of another thread.
@@ -97,8 +90,7 @@ impl Gauges {
     /// Call it on the worker's own thread, at the start of each turn in which it [is due](Self::is_due).
     pub fn read_cpu(&mut self, now: Duration) -> Option<CpuUse> {
         let (elapsed, used) = self.meters[0].read(READING_GAP, now)?;
-        let has_caught_up = std::mem::take(&mut self.has_caught_up);
-        Some(CpuUse { worker: self.worker, elapsed, used, cores: self.cores, has_caught_up })
+        Some(CpuUse { worker: self.worker, elapsed, used, cores: self.cores })
     }
 
     /// And then this, with the result.
@@ -112,7 +104,7 @@ impl Gauges {
             self.take_link_reading(load, now);
         }
         let Some(cpu_use) = cpu_use else { return };
-        load.note_cpu(cpu_use, now);
+        load.note_cpu(cpu_use);
         if !self.is_reading
             && let Some(peer) = load.take_late_peer()
         {

@@ -5,16 +5,16 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use super::per_worker::PerWorker;
+use super::{
+    backlog::{Backlog, Work},
+    per_worker::PerWorker,
+};
 
 /// An agent that uses this part of the CPU time that it could have is busy.
 const BUSY_SHARE: f32 = 0.5;
 
-/// The time constant of that average, and for how long an agent that could not catch up counts as busy.
+/// The time constant of that average.
 const CPU_MEMORY: Duration = Duration::from_secs(1);
-
-/// An agent that has run for this long and still has packets waiting cannot catch up.
-const CATCH_UP_TIME: Duration = Duration::from_millis(5);
 
 /// A link is full if its device carries this part of its rate, and the tunnel that part.
 const FULL_SHARE: f32 = 0.75;
@@ -34,8 +34,6 @@ pub struct CpuUse {
     pub used: Duration,
     /// How many cores it could have. That is 1, unless agents outnumber the cores.
     pub cores: f32,
-    /// Whether it has had nothing left to read at some point.
-    pub has_caught_up: bool,
 }
 
 /// What a link carries, in bytes a second. Each pair is what is sent and what is received.
@@ -47,17 +45,6 @@ pub struct LinkUse {
     pub device: [f32; 2],
     /// What the tunnel does.
     pub tunnel: [f32; 2],
-}
-
-impl CpuUse {
-    /// An agent that has not caught up for a while, for a simulation.
-    pub const FULL: Self = Self {
-        worker: 0,
-        elapsed: CATCH_UP_TIME,
-        used: CATCH_UP_TIME,
-        cores: f32::MAX,
-        has_caught_up: false,
-    };
 }
 
 impl LinkUse {
@@ -76,19 +63,31 @@ pub struct Load {
 #[derive(Debug, Default)]
 struct Cpu {
     share: f32,
-    busy_until: Duration,
+    backlog: Backlog,
 }
 
 impl Load {
     /// Call it about ten times a second while there are packets.
-    pub fn note_cpu(&mut self, cpu: CpuUse, now: Duration) {
+    pub fn note_cpu(&mut self, cpu: CpuUse) {
         let share = cpu.used.div_duration_f32(cpu.elapsed) / cpu.cores;
         let weight = cpu.elapsed.div_duration_f32(CPU_MEMORY).min(1.0);
         let own = self.cpu.of(cpu.worker);
         own.share += (share - own.share) * weight;
-        if !cpu.has_caught_up && cpu.used >= CATCH_UP_TIME {
-            own.busy_until = now + CPU_MEMORY;
-        }
+    }
+
+    /// Call it after each turn that has left packets waiting.
+    pub fn note_work(&mut self, work: Work, now: Duration) {
+        self.backlog_mut(work.worker).note_work(work, now);
+    }
+
+    #[inline]
+    pub(super) fn backlog(&self, worker: u8) -> Option<&Backlog> {
+        self.cpu.get(worker).map(|it| &it.backlog)
+    }
+
+    #[inline]
+    pub(super) fn backlog_mut(&mut self, worker: u8) -> &mut Backlog {
+        &mut self.cpu.of(worker).backlog
     }
 
     /// An address whose path has been late since the last call. The link that leads there is then worth measuring.
@@ -110,7 +109,7 @@ impl Load {
 
     #[inline]
     pub(super) fn fills_cpu(&self, worker: u8, now: Duration) -> bool {
-        self.cpu.get(worker).is_some_and(|it| it.share >= BUSY_SHARE || now < it.busy_until)
+        self.cpu.get(worker).is_some_and(|it| it.share >= BUSY_SHARE || it.backlog.is_working(now))
     }
 
     pub(super) fn busy_workers(&self, now: Duration) -> impl Iterator<Item = u8> {
@@ -130,20 +129,24 @@ mod tests {
 
     #[test]
     fn an_agent_is_busy_if_it_uses_half_of_its_share_or_cannot_catch_up() {
-        for (what, used_ms, cores, has_caught_up, is_busy) in [
-            ("a light load", 20, 1.0, true, false),
-            ("a heavy one", 60, 1.0, true, true),
-            ("one of 100 agents that fill a core", 1, 0.01, true, true),
-            ("it is throttled to less than it needs", 10, 1.0, false, true),
-            ("it was stopped with a packet in hand", 1, 1.0, false, false),
+        for (what, used_ms, cores, behind_us, is_busy) in [
+            ("a light load", 20, 1.0, 0, false),
+            ("a heavy one", 60, 1.0, 0, true),
+            ("one of 100 agents that fill a core", 1, 0.01, 0, true),
+            ("it is throttled to less than it needs", 10, 1.0, 10_000, true),
+            ("it was stopped with a packet in hand", 1, 1.0, 100, false),
         ] {
             let (mut load, elapsed) = (Load::default(), 100 * MS);
-            let cpu = CpuUse { worker: 2, elapsed, used: used_ms * MS, cores, has_caught_up };
-            (1..=30).for_each(|n| load.note_cpu(cpu, n * elapsed));
+            let cpu = CpuUse { worker: 2, elapsed, used: used_ms * MS, cores };
+            let work = Work { worker: 2, lasted: Duration::from_micros(behind_us), ..Work::FULL };
+            for n in 1..=30 {
+                load.note_cpu(cpu);
+                load.note_work(work, n * elapsed);
+            }
             assert_eq!(load.fills_cpu(2, 30 * elapsed), is_busy, "{what}");
             assert!(!load.fills_cpu(1, 30 * elapsed), "{what}: another worker");
-            let idle = CpuUse { used: Duration::ZERO, has_caught_up: true, ..cpu };
-            (31..=40).for_each(|n| load.note_cpu(idle, n * elapsed));
+            let idle = CpuUse { used: Duration::ZERO, ..cpu };
+            (31..=40).for_each(|_| load.note_cpu(idle));
             assert!(!load.fills_cpu(2, 40 * elapsed), "{what}");
         }
     }

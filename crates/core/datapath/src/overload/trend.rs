@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 /// The longest wait in this interval, and in the one before.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Trend {
     pub longest: Duration,
     before: Duration,

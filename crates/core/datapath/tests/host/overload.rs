@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use meshgate_datapath::{
     Arrival, DropReason,
-    overload::{CpuUse, LinkUse, Load},
+    overload::{CpuUse, LinkUse, Load, Work},
 };
 
 use crate::world::{
@@ -41,9 +41,20 @@ fn for_each_load(world: &mut World, note: impl Fn(&mut Load, Duration)) {
     hosts.chain(gateways).for_each(|load| note(load, world.now));
 }
 
-/// For the next second, every agent's own work fills its CPU.
+/// From now on every agent uses all of its share of the CPU.
 fn keep_busy(world: &mut World) {
-    for_each_load(world, |load, now| load.note_cpu(CpuUse::FULL, now));
+    let cpu = CpuUse { worker: 0, elapsed: 1_000 * MS, used: 1_000 * MS, cores: 1.0 };
+    for_each_load(world, |load, _| load.note_cpu(cpu));
+}
+
+/// Every agent works for so long, and does not empty its queue.
+fn work_for(world: &mut World, millis: u32) {
+    for _ in 0..millis / 5 {
+        world.wait(5);
+        for_each_load(world, |load, now| {
+            load.note_work(Work { lasted: 5 * MS, ..Work::FULL }, now)
+        });
+    }
 }
 
 /// In each 10 ms, every agent's oldest packet has waited for so many.
@@ -74,11 +85,14 @@ fn a_packet_is_overdue_after_100_ms_in_a_busy_agent_that_stays_behind_and_after_
     let (mut world, inside) = two_vms();
     let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
     for (waited, is_busy, passes) in
-        [(1_000, false, true), (1_001, false, false), (100, true, true), (101, true, false)]
+        [(1_000, false, true), (1_001, false, false), (100, true, true), (105, true, false)]
     {
         if is_busy {
-            keep_busy(&mut world);
-            note_lags(&mut world, [101; 30]);
+            world.waited = 100 * MS;
+            for _ in 0..4 {
+                assert!(world.works(&inside) && world.works(&outbound));
+                work_for(&mut world, 100);
+            }
         }
         world.waited = waited * MS;
         assert_eq!(world.client_speaks(&inside), passes, "from a VM");
@@ -114,7 +128,10 @@ fn an_agent_that_is_behind_sheds_new_connections_and_keeps_established_ones() {
         assert!(world.works(&inside) && world.works(&outbound));
     }
     assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_some(), "it is only slow");
-    keep_busy(&mut world);
+    for _ in 0..4 {
+        assert!(world.works(&inside) && world.works(&outbound));
+        work_for(&mut world, 100);
+    }
     assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_none());
     assert_eq!((world.drops(DropReason::Overloaded), world.count("overloaded")), (1, 2));
     let syn = world.packet(Party::Outside, &outbound.response.to.to_string(), Kind::tcp("S", 1, 0));
@@ -243,7 +260,6 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
     }
 }
 
-/// Its waits swing, as on a core that agents share.
 #[test]
 fn an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one() {
     let (mut world, inside) = two_vms();
@@ -254,9 +270,7 @@ fn an_agent_that_still_opens_connections_drops_no_packet_of_an_open_one() {
     world.waited = Duration::ZERO;
     let opened = (0..100).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_some());
     let opened = opened.count();
-    meshgate_testkit::expect_failure("a-surge-breaks-established-connections", || {
-        assert!(works || opened <= 3, "{opened}")
-    });
+    assert!(works || opened <= 3, "{opened}");
 }
 
 #[test]
@@ -265,8 +279,48 @@ fn an_open_connection_loses_nothing_to_a_surge_that_refusing_new_ones_does_not_e
     keep_busy(&mut world);
     note_lags(&mut world, [110; 90]);
     world.waited = 110 * MS;
-    let works = world.works(&inside);
-    meshgate_testkit::expect_failure("a-surge-breaks-established-connections", || assert!(works));
+    assert!(world.works(&inside));
+}
+
+/// Between two stalls it is awake for 40 ms, and has caught up after 20.
+#[test]
+fn a_busy_agent_that_is_stalled_again_and_again_sheds_nothing() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    for stall in [600, 100, 300, 900].repeat(5) {
+        world.wait(stall.into());
+        for lag in [stall, stall / 2, 0, 0] {
+            note_lags(&mut world, [lag]);
+            world.waited = lag * MS;
+            assert!(world.works(&inside), "{lag}");
+            assert!(world.connect(inside.client, SERVER, TCP).is_some(), "{lag}");
+        }
+    }
+}
+
+#[test]
+fn a_starved_agent_stops_shedding_once_its_queue_is_empty() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    let shed = [&[110; 200][..], &[0; 2]].map(|lags| {
+        note_lags(&mut world, lags.iter().copied());
+        (0..50).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_none()).count()
+    });
+    assert!(matches!(shed, [36..=50, 0]), "{shed:?}");
+}
+
+#[test]
+fn hosts_leave_a_starved_gateway_for_one_with_room_and_shed_nothing() {
+    let (mut world, inside) = two_vms();
+    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+    keep_busy(&mut world);
+    for _ in 0..100 {
+        world.wait(50);
+        let oldest = Arrival::after(95 * MS, world.now);
+        world.gateways[1].gateway.note_lag(oldest);
+        assert!(world.works(&outbound));
+        assert!(world.connect(inside.client, "203.0.113.9:53", UDP).is_some());
+    }
 }
 
 #[test]
@@ -295,8 +349,7 @@ fn shed_for_gateway_with_backlog(lags: &[u32]) -> usize {
     let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
     let mut is_losing = false;
     for &lag in lags {
-        world.wait(50);
-        keep_busy(&mut world);
+        work_for(&mut world, 50);
         let request = outbound.request.bytes();
         let datagram = intercept(&mut world, |world| world.inject(outbound.client, &request));
         world.waited = 110 * MS;

@@ -180,9 +180,10 @@ impl Dispatcher {
             while !self.batch.is_empty() {
                 self.decide_some(datapath, turn);
             }
-            self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
             datapath.uplink.tunnel.received_bytes += mem::take(&mut self.tunnel_bytes);
-            last_job(datapath)
+            let result = last_job(datapath);
+            self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
+            result
         });
         (self.scheduler.is_long, self.pause_at) = (false, PACKETS_PER_PAUSE);
         (mem::take(&mut self.count), result)

@@ -192,6 +192,7 @@ impl Gateway {
     }
 
     /// Tells a host that has sent a packet, now and then, if it should send fewer or none.
+    /// A starved gateway has hosts shed only if there is no room for them elsewhere.
     #[inline]
     pub(in crate::gateway) fn notify(
         &mut self,
@@ -203,7 +204,7 @@ impl Gateway {
         if !is_withdrawn && lag.is_none() || !self.health.take_notice_turn(host.id, now) {
             return;
         }
-        let Some(lag) = lag.filter(|_| !is_withdrawn) else {
+        let Some(lag) = lag.filter(|_| !is_withdrawn && !self.slowness.others_have_room()) else {
             return self.send_withdrawal(host, sink);
         };
         let marks = Marks::Notice(Notice::Starved);

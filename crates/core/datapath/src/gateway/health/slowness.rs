@@ -41,6 +41,8 @@ pub(in crate::gateway) struct Slowness {
     late_rounds: u32,
     /// A moving average.
     packets_per_s: u32,
+    /// At least half of all gateways had room in the last round.
+    others_have_room: bool,
     is_withdrawn: bool,
     /// The last pause, and its end. One that had to return early does not leave again before that.
     pause: Duration,
@@ -65,6 +67,10 @@ impl Slowness {
         self.is_withdrawn
     }
 
+    pub fn others_have_room(&self) -> bool {
+        self.others_have_room
+    }
+
     /// Whether the next round's verdict needs the other gateways' loads.
     pub fn is_in_doubt(&self) -> bool {
         self.is_withdrawn || self.late_rounds >= LATE_ROUNDS / 2
@@ -86,7 +92,9 @@ impl Slowness {
         self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
 
         let least = if self.is_withdrawn { 0 } else { self.packets_per_s / 2 };
-        let faster = others.filter(|other| other.has_room && other.packets_per_s >= least);
+        let with_room = Vec::from_iter(others.filter(|other| other.has_room));
+        self.others_have_room = 2 * with_room.len() >= gateways;
+        let faster = with_room.iter().filter(|other| other.packets_per_s >= least);
         let is_spare = 2 * faster.count() >= gateways;
         if self.is_withdrawn {
             self.is_withdrawn = is_spare && now < self.until;
