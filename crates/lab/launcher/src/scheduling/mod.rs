@@ -31,9 +31,6 @@ use crate::{Layout, Options, ProcessId, Role};
 /// With fewer hosts than this for each core, they seldom wait for one.
 const CROWD_PER_CORE: usize = 16;
 
-/// A host that uses more than this is busy. Most use a tenth of it.
-const BUSY_CORES: f64 = 0.03;
-
 /// A host has read its config this long after its start.
 const START_TIME: Duration = Duration::from_secs(1);
 
@@ -165,10 +162,7 @@ impl Scheduler {
             }
         }
         if self.scheduling() != Scheduling::RealTime {
-            // A core is shared equally, so a host with a thousand times another's packets would
-            // fall seconds behind.
-            let busy = hosts.iter().filter(|host| host.cores > BUSY_CORES);
-            busy.for_each(|host| self.priorities.prioritise(host.pid));
+            hosts.iter().for_each(|host| self.priorities.weigh(host.pid, host.cores));
         }
     }
 }
