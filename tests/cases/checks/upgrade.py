@@ -77,6 +77,27 @@ def metadata(lab, guest):
     lab.proxies[guest.host].kill()
 
 
+def borrower(lab):
+    """The request for a port that borrows an address of green's, which came with format 5."""
+    network = lab.network("green", "172.20.2.0/24")
+    lab.api.create("green", "port", network_id=network.id, fixed_ips=[{"ip_address": "172.20.2.99"}])
+    return network, {"port": {"network_id": network.id, "project_id": "admin", "allowed_address_pairs": [{"ip_address": "172.20.2.99"}]}}
+
+
+def too_old(lab):
+    """A host goes back although one of its tenants uses what that release lacks."""
+    time.sleep(lab.cloud.hold_down + 2)
+    plain, (newer, request) = lab.network("blue", "172.20.2.0/24"), borrower(lab)
+    lab.api.must("POST", "/ports", request)
+    others, users = ([lab.vm(who, network, "h0") for _ in range(2)] for who, network in (("blue", plain), ("green", newer)))
+    lab.applied()
+    fault = lab.cloud.kill("h0")
+    lab.cloud.nodes["h0"].bin = OLD
+    fault.end()
+    saw = [wait_for(lambda: passes(*others), 10), passes(*users), lab.run("status").returncode]
+    judge(323, "another tenant, that tenant, and `status` under too old an agent", saw, [True, [], 1])
+
+
 @part(159, 320, 321, 322, 323, 324)
 def there_and_back(lab):
     cloud = lab.cloud
@@ -92,9 +113,13 @@ def there_and_back(lab):
     pair = [{"ip_address": "172.20.1.100"}]
     stayer, mover = lab.open_vm("red", net, "h0", allowed_address_pairs=pair), lab.open_vm("red", net, "h1")
     vip = lab.floating("red", lab.api.create("red", "port", network_id=net.id, fixed_ips=pair)["id"])
+    _, feature = borrower(lab)
     talks, before = [Talk(stayer), Talk(mover)], everything(lab)
     cloud.backup()
     for name in ["h2", *cloud.control, *cloud.gateways, "h0", "h1"]:
+        if name == "h1":
+            statuses = {lab.status_of("POST", "/ports", feature, "admin", server=it) for it in cloud.apis}
+            judge(159, "a new feature beside an old host", statuses, {409})
         replace(name, NEW)
         if name == "a1":
             cloud.bin = NEW
@@ -107,9 +132,9 @@ def there_and_back(lab):
         lab.guests.move(mover, "h1", "prepared")
     judge(320, "attributes that read otherwise", differences(before, everything(lab)), [])
     wait_for(lambda: "UPGRADING" not in lab.run("status").stdout, 20, 0.5)
-    made = lab.api.judged("POST", "/address-groups", {"address_group": {}}, "red")
+    made = lab.api.judged("POST", "/ports", feature, "admin")
     judge(159, "a new feature afterwards", made.status, 201)
-    lab.api.must("DELETE", f"/address-groups/{made.body['address_group']['id']}")
+    lab.api.must("DELETE", f"/ports/{made.body['port']['id']}")
     lab.edit("floatingip", vip["id"], "red", port_id=None)
     lab.edit("floatingip", vip["id"], "red", port_id=vip["port_id"])
     lab.edit("router", idle["id"], "green", name="updated")
@@ -146,6 +171,7 @@ def there_and_back(lab):
             break
         time.sleep(0.2)
     judge(320, "the old release's backup", [done.returncode, differences(before, everything(lab))], [0, []])
+    too_old(lab)
 
 
 def make():
