@@ -166,8 +166,6 @@ impl Site {
     pub fn start_with(bfd_ms: u32, zebra_flags: &str) -> Option<Self> {
         let cloud = has_programs(&["bird", "vtysh"])
             .then(|| Cloud::start_apart(&["--gateways", "0"]))??;
-        let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
-        cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
         let site = Self::around_with(cloud, (bfd_ms, zebra_flags));
         site.await_next_hops(&[0, 1, 2]);
         Some(site)
@@ -179,6 +177,8 @@ impl Site {
     }
 
     fn around_with(cloud: Cloud, (bfd_ms, zebra_flags): (u32, &str)) -> Self {
+        let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
+        cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
         cloud.fleet.run("ip link add underlay up type bridge; echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet");
         cloud.internet.run(&format!(
             "ip link add lan address 02:00:00:00:00:01 up type bridge
