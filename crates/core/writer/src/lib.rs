@@ -23,6 +23,7 @@ mod hold_down;
 mod imports;
 mod nova;
 mod pool;
+mod readiness;
 mod releases;
 mod seen;
 mod settings;

@@ -91,7 +91,7 @@ pub(crate) struct Applied {
 }
 
 impl Applied {
-    fn by(&self, host: HostId) -> &Watermark {
+    pub fn by(&self, host: HostId) -> &Watermark {
         self.by_the_rest.get(&host).unwrap_or(&self.by_most)
     }
 }

@@ -77,6 +77,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         their_waker.wake()
     };
     let named = |name: &str| thread::Builder::new().name(name.into());
+    let needs_store = server.needs_store.clone();
     named("fanout").spawn(move || stopped.send(server.run()))?;
     named("handshakes").spawn(move || also_stopped.send(handshakes.run(hand_over)))?;
     let store = Store::connect(&args.store).await?;
@@ -86,6 +87,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             if to_server.send(item).await.is_err() || waker.wake().is_err() {
                 break;
             }
+        }
+    });
+    tokio::spawn(async move {
+        loop {
+            needs_store.notified().await;
+            store.confirm_feed();
         }
     });
     let Err(error) = why_stopped.recv().await.context("the relay stopped")?;

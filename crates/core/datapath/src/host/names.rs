@@ -1,6 +1,6 @@
 //! Answers a guest's questions about its tenant's names and addresses, from this host's config.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId, dns};
 use meshgate_wire::proxy::{Found, Owner, Question};
@@ -32,6 +32,22 @@ impl Host {
             domain == config.settings.dns_domain
                 || names.is_some_and(|it| it.may_have_domain(domain))
         })
+    }
+
+    /// The host's own time, in which [`confirmed_at`](Self::confirmed_at) counts.
+    pub fn time_at(&self, now: Duration) -> u64 {
+        self.clock_at(now).0
+    }
+
+    /// The config has every change from before this time.
+    pub fn confirmed_at(&self) -> u64 {
+        self.executor.config.freshness.current_at().0
+    }
+
+    /// Has [`confirmed_at`](Self::confirmed_at) pass the present soon, for a guest of this tenant.
+    pub fn confirm_config(&mut self, tenant: TenantId, now: Duration) {
+        let now = self.clock_at(now);
+        self.executor.config.freshness.hurry(tenant, now);
     }
 
     /// What the tenant of `port` has of that name or address.

@@ -70,13 +70,9 @@ impl Fanout {
         self.waiting.remove(&stream);
         self.unconfirmed.remove(&stream);
         self.awaiting_confirmation.remove(&stream);
-        if self.waits.advance(stream, self.catalog.revision) {
-            self.news.get_or_insert_default();
-        }
         self.gateways.remove(&stream);
         if let Some((host, _)) = subscriber.identity {
             self.by_host.remove(&host);
-            self.departures += 1;
         }
         for tenant in subscriber.following {
             self.followers.entry(tenant).or_default().remove(stream);
@@ -95,7 +91,7 @@ impl Fanout {
             self.begin_epoch(&old);
         }
         for id in Vec::from_iter(self.followers.keys().copied()) {
-            self.end_watches(id, Backlog::new(before, now));
+            self.end_watches(id);
         }
         self.followers.clear();
         for stream in self.by_host.values().copied().collect::<Vec<_>>() {
@@ -199,7 +195,6 @@ impl Fanout {
         }
         for id in subscriber.following.clone() {
             self.begin_following(stream, id, backlog);
-            self.waits.add(stream, id, backlog.after, self.catalog.revision);
             if role == HostRole::Host {
                 self.followers.entry(id).or_default().hosts.insert(stream);
             }

@@ -6,12 +6,9 @@ use std::{
 };
 
 use ipnet::IpNet;
-use meshgate_model::{HostId, Object, Route, Router};
+use meshgate_model::{HostId, Object};
 
 use super::encoded::{Encoded, common_of};
-
-/// An edit of more routes than this counts as one of all.
-const MAX_REROUTED: usize = 16;
 
 /// Whom one change concerns, which decides who hears of it at once.
 #[derive(Debug, Default)]
@@ -26,16 +23,11 @@ pub(super) struct Impact {
     pub policy: bool,
     /// Whether it gives, changes or removes a port's name. Each address of a bound port has one.
     pub renames: bool,
-    /// Whether it adds, moves or edits a port that is on a host.
-    pub places: bool,
     /// The addresses of the VMs that it adds, moves or edits.
     pub addresses: BTreeSet<IpAddr>,
-    /// Addresses that have left their VM, its host or its address pair, with nobody to pass their packets on.
-    pub vacated: Vec<IpAddr>,
-    /// The destinations and next hops of the routes that it adds or removes.
-    pub rerouted: Vec<IpNet>,
-    /// Whether a host that lacks it may be [misled](super::readiness) about any address.
-    pub misleads_about_all: bool,
+    /// Whether an address leaves its VM, its host or its address pair. A host that lacks this sends to the
+    /// wrong place, and cannot tell. The host there corrects it, but only if that is alive and has the change.
+    pub vacates: bool,
 }
 
 impl Impact {
@@ -47,23 +39,6 @@ impl Impact {
         self.renames |= old != new;
     }
 
-    /// Takes an edit of policy. A host that lacks a rule is misled about no new VM: it asks for the VM's port when
-    /// it first meets that, and so gets the rule too.
-    pub fn add_policy(&mut self, old: Option<&Object>, new: Option<&Object>) {
-        self.policy = true;
-        match (old, new) {
-            (None | Some(Object::Rule(_)), None | Some(Object::Rule(_))) => {}
-            (None | Some(Object::AddressGroup(_)), None | Some(Object::AddressGroup(_))) => {}
-            (Some(Object::Router(old)), Some(Object::Router(new)))
-                if let Some(routes) = few_changed_routes(old, new) =>
-            {
-                self.rerouted
-                    .extend(routes.flat_map(|it| [it.destination.trunc(), it.nexthop.into()]));
-            }
-            _ => self.misleads_about_all = true,
-        }
-    }
-
     pub fn add(&mut self, old: Option<&Encoded>, new: Option<&Encoded>, pairs: &AddressPairs) {
         let both = || old.into_iter().chain(new);
         self.own_hosts.extend(both().flat_map(|object| &object.owners));
@@ -72,15 +47,14 @@ impl Impact {
             self.common_bytes += common_of(new).len().max(1);
             self.addresses.extend(new.iter().flat_map(|new| &new.addresses));
             let host = new.and_then(|new| new.placed_on.first());
-            self.places |= host.is_some();
             // After a prepared move, the old host passes packets on.
             let was_on = old.map_or(&[][..], |old| &old.placed_on);
             if !host.is_some_and(|host| was_on.contains(host)) {
-                self.misleads_about_all |= both().any(|object| !object.address_pairs.is_empty());
                 let left = old.filter(|_| new.is_none() || !was_on.is_empty());
-                self.vacated.extend(left.iter().flat_map(|old| &old.addresses));
-                let taken = new.iter().flat_map(|new| &new.addresses);
-                self.vacated.extend(taken.filter(|&&address| pairs.hold(address)));
+                let mut taken = new.iter().flat_map(|new| &new.addresses);
+                self.vacates |= left.is_some_and(|old| !old.addresses.is_empty())
+                    || both().any(|object| !object.address_pairs.is_empty())
+                    || taken.any(|&address| pairs.hold(address));
             }
         }
     }
@@ -107,25 +81,4 @@ impl AddressPairs {
         !self.0.is_empty()
             && prefixes.take_while(|it| it.prefix_len() > 0).any(|it| self.0.contains_key(&it))
     }
-}
-
-/// `None` if anything else has changed.
-fn few_changed_routes<'a>(
-    old: &'a Router,
-    new: &'a Router,
-) -> Option<impl Iterator<Item = &'a Route>> {
-    let (mut gone, mut added) = (&old.routes[..], &new.routes[..]);
-    while let ([a, rest @ ..], [b, others @ ..]) = (gone, added)
-        && a == b
-    {
-        (gone, added) = (rest, others);
-    }
-    while let ([rest @ .., a], [others @ .., b]) = (gone, added)
-        && a == b
-    {
-        (gone, added) = (rest, others);
-    }
-    let rest = |it: &Router| Router { routes: Vec::new(), ..it.clone() };
-    (gone.len() + added.len() <= MAX_REROUTED && rest(old) == rest(new))
-        .then(|| gone.iter().chain(added))
 }

@@ -1,4 +1,4 @@
-//! Whom a port's placement waits for.
+//! Who hears of a port's placement at once, and what the API servers are told of that.
 
 use meshgate_model::*;
 use meshgate_sync::fanout::Presence;
@@ -6,142 +6,102 @@ use meshgate_wire::stream::{Device, Devices, Progress, Want, Wanted};
 
 use crate::{TENANT, large_tenant, rig::*};
 
-/// Up to where the tenant's ports are ready.
-fn ready(rig: &Rig) -> Revision {
-    let report = rig.fanout.progress(&mut Presence::default(), rig.now);
-    report.awaited.get(&TENANT).copied().unwrap_or(report.revision)
-}
-
-/// Whether the port that `changes` place last is kept waiting by an agent that confirms nothing.
-fn waits_for(agent: u64, changes: &[(u64, Option<Object>)]) -> bool {
+/// Who is sent the last of `changes` at once, when all have had the others.
+fn served_at_once(changes: &[(u64, Option<Object>)]) -> Vec<u64> {
     let mut rig = large_tenant();
-    rig.agents.get_mut(&agent).unwrap().mute = true;
-    changes.iter().for_each(|(id, object)| rig.write(TENANT, *id, object.clone()));
-    let waits = ready(&rig) < rig.revision;
-    rig.pass(1020);
-    assert_eq!(ready(&rig), rig.revision, "a silent agent is waited for only for a second");
-    waits
+    for (id, object) in changes {
+        rig.pass(5_000);
+        rig.write(TENANT, *id, object.clone());
+    }
+    rig.current(TENANT)
 }
 
 fn put(id: u64, port: Port) -> (u64, Option<Object>) {
     (id, Some(Object::Port(port)))
 }
 
-#[test]
-fn a_new_port_waits_for_its_own_host_and_if_it_is_public_for_the_gateways() {
-    let floating = vec![Floating { router: Id(9), public: address(1), private: address(99) }];
-    let detail = Some(PortDetail { floating, ..PortDetail::default() }.into());
-    let [private, public] = [port(99, 2), Port { detail, ..port(99, 2) }].map(|it| [put(99, it)]);
-    assert_eq!([2, 3, GATEWAY].map(|n| waits_for(n, &private)), [true, false, false]);
-    assert_eq!([2, 3, GATEWAY].map(|n| waits_for(n, &public)), [true, false, true]);
+fn public(id: u64, on: u64) -> Port {
+    let floating = vec![Floating { router: Id(9), public: address(1), private: address(id) }];
+    Port { detail: Some(PortDetail { floating, ..PortDetail::default() }.into()), ..port(id, on) }
+}
+
+fn every_host() -> Vec<u64> {
+    (2..=50).collect()
 }
 
 #[test]
-fn it_waits_for_any_host_that_would_be_misled() {
-    let network = Object::Network(Network { up: true, mtu: 0, ..Default::default() });
-    assert!(waits_for(3, &[(200, Some(network)), put(99, port(99, 2))]), "by an old policy");
-    assert!(waits_for(3, &[(7, None), put(99, port(7, 2))]), "by a deleted VM at its address");
-    assert!(!waits_for(3, &[(7, None), put(99, port(99, 2))]), "but not at another");
-    assert!(waits_for(3, &[put(7, port(7, 9))]), "by its old host, which may be dead");
+fn a_new_port_goes_at_once_to_its_own_host_and_if_it_is_public_to_the_gateways() {
+    assert_eq!(served_at_once(&[put(99, port(99, 2))]), [2]);
+    assert_eq!(served_at_once(&[put(99, public(99, 2))]), [GATEWAY, 2]);
+    assert_eq!(served_at_once(&[(7, None), put(99, port(7, 2))]), [2], "at a reused address too");
 }
 
 #[test]
-fn it_waits_for_hosts_that_would_send_its_address_to_another_ports_pair() {
-    for (cidr, waits) in [(address(99), true), (address(98), false)] {
-        for length in [32, 31] {
-            let cidr = ipnet::IpNet::new(cidr, length).unwrap();
-            let address_pairs = [AddressPair { cidr, mac: Mac::default() }][..].into();
-            let mut rig = large_tenant();
-            rig.write(TENANT, 7, Some(Object::Port(Port { address_pairs, ..port(7, 7) })));
-            rig.pass(5_000);
-            rig.agents.get_mut(&3).unwrap().mute = true;
-            rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-            assert_eq!(ready(&rig) < rig.revision, waits || length == 31, "{cidr}");
-        }
+fn a_change_that_takes_an_address_from_a_host_goes_to_all_at_once() {
+    assert_eq!(served_at_once(&[(7, None)]), every_host(), "a deletion");
+    assert_eq!(served_at_once(&[put(7, port(7, 9))]), every_host(), "its old host may be dead");
+    let readdressed = Port { fixed_ips: port(99, 7).fixed_ips, ..port(7, 7) };
+    assert_eq!(served_at_once(&[put(7, readdressed)]), every_host());
+}
+
+#[test]
+fn so_does_a_port_whose_address_lies_in_another_ports_pair() {
+    for (cidr, length, is_within) in [(99, 32, true), (98, 31, true), (98, 32, false)] {
+        let cidr = ipnet::IpNet::new(address(cidr), length).unwrap();
+        let address_pairs = [AddressPair { cidr, mac: Mac::default() }][..].into();
+        let changes = [put(7, Port { address_pairs, ..port(7, 7) }), put(99, port(99, 2))];
+        assert_eq!(served_at_once(&changes), if is_within { every_host() } else { vec![2] });
     }
 }
 
 #[test]
-fn it_waits_for_hosts_that_lack_an_edit_which_took_its_address_from_another_port() {
-    let pair = AddressPair { cidr: address(99).into(), mac: Mac::default() };
-    let with_pair = Port { address_pairs: [pair][..].into(), ..port(7, 7) };
-    let with_address = Port { fixed_ips: port(99, 7).fixed_ips, ..port(7, 7) };
-    let waits = [with_pair, with_address].map(|before| {
-        let mut rig = large_tenant();
-        rig.write(TENANT, 7, Some(Object::Port(before)));
-        rig.pass(5_000);
-        rig.agents.get_mut(&3).unwrap().mute = true;
-        rig.write(TENANT, 7, Some(Object::Port(port(7, 7))));
-        rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-        ready(&rig) < rig.revision
-    });
-    assert_eq!(waits, [true; 2]);
-}
-
-#[test]
-fn a_prepared_move_waits_only_for_its_two_hosts() {
-    let prepared = put(7, Port { prepared: port(7, 9).binding, ..port(7, 7) });
-    assert!(waits_for(9, std::slice::from_ref(&prepared)));
-    assert!(!waits_for(3, &[prepared, put(7, port(7, 9))]));
-}
-
-#[test]
-fn the_hosts_that_it_waits_for_are_served_at_once() {
-    let mut rig = large_tenant();
-    rig.write(TENANT, 7, None);
-    assert_eq!(rig.current(TENANT), [7]);
-    rig.write(TENANT, 99, Some(Object::Port(port(7, 2))));
-    assert_eq!(ready(&rig), rig.revision);
-}
-
-#[test]
-fn nothing_is_ready_that_a_reload_has_skipped() {
-    let mut rig = large_tenant();
-    let before = rig.revision;
-    rig.revision.0 += 5;
-    rig.reload();
-    assert_eq!(ready(&rig), before);
-    rig.pump();
-    assert_eq!(ready(&rig), rig.revision);
-}
-
-#[test]
-fn news_never_ends_the_wait_for_a_host_without_saying_that_it_is_gone() {
-    for (leaves_before, leaves_after) in [(false, false), (true, false), (false, true)] {
-        let (mut rig, mut known) = (large_tenant(), Presence::default());
-        let last = rig.fanout.progress(&mut known, rig.now);
-        rig.agents.get_mut(&2).unwrap().mute = true;
-        if leaves_before {
-            rig.disconnect(2);
-        }
-        rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-        if leaves_after {
-            rig.disconnect(2)
-        } else {
-            rig.pass(1100)
-        }
-        let news = rig.fanout.take_news().unwrap();
-        let report = rig.fanout.amend(&last, &news, &mut known, rig.now);
-        assert!(report.awaited.contains_key(&TENANT) || report.presence == [(HostId(2), false)]);
-    }
-}
-
-#[test]
-fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
+fn a_gateways_confirmation_and_a_list_of_devices_are_news_whoever_else_is_silent() {
     let (mut rig, mut known) = (large_tenant(), Presence::default());
     let last = rig.fanout.progress(&mut known, rig.now);
     rig.fanout.take_news();
     rig.pass(2000);
-    assert!(!rig.fanout.has_news());
+    assert!(!rig.fanout.has_news(), "an idle fleet has none");
 
-    rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+    rig.agents.values_mut().for_each(|agent| agent.mute = true);
+    rig.write(TENANT, 99, Some(Object::Port(public(99, 2))));
+    assert!(!rig.fanout.has_news(), "nor has a relay whose agents have said nothing");
+    rig.fanout.applied(rig.agents[&GATEWAY].stream.unwrap());
     assert!(rig.fanout.has_news());
     let devices = Devices::from(vec![Device::default()]);
     rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone());
-    let news = rig.fanout.take_news().unwrap();
-    let (revision, devices) = (rig.revision, vec![(HostId(2), devices)]);
-    let expected = Progress { revision, devices, presence: Vec::new(), ..last.clone() };
+    let (news, revision) = (rig.fanout.take_news().unwrap(), rig.revision);
+    let expected = Progress {
+        revision,
+        on_every_disk: revision,
+        gateways: vec![(HostId(GATEWAY), revision)],
+        devices: vec![(HostId(2), devices)],
+        presence: Vec::new(),
+        ..last.clone()
+    };
     assert_eq!(rig.fanout.amend(&last, &news, &mut known, rig.now), expected);
+}
+
+#[test]
+fn a_gateway_has_confirmed_nothing_that_a_reload_has_skipped() {
+    let mut rig = large_tenant();
+    let confirmed =
+        |rig: &Rig| rig.fanout.progress(&mut Presence::default(), rig.now).gateways[0].1;
+    let before = rig.revision;
+    rig.revision.0 += 5;
+    rig.reload();
+    assert_eq!(confirmed(&rig), before);
+    rig.pump();
+    assert_eq!(confirmed(&rig), rig.revision);
+}
+
+#[test]
+fn the_store_is_asked_at_once_only_for_a_confirmation_that_a_guest_waits_for() {
+    let mut rig = Rig::new(2);
+    for (tenant, is_asked) in [(TenantId::FLEET, false), (TENANT, true)] {
+        let want = Want { tenant, what: Wanted::Confirmation(7) };
+        rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
+        assert_eq!([(); 2].map(|()| rig.fanout.take_need_for_store()), [is_asked, false]);
+    }
 }
 
 #[test]
@@ -159,29 +119,6 @@ fn a_confirmation_comes_with_the_next_batch() {
 
 fn rule(id: u64) -> (u64, Option<Object>) {
     (id, Some(Object::Rule(Rule::default())))
-}
-
-#[test]
-fn a_new_port_waits_for_no_rule_and_only_for_routes_that_lead_to_it_or_through_it() {
-    assert!(!waits_for(3, &[rule(200), (200, None), put(99, port(99, 2))]));
-    for (destination, hop, waits) in
-        [("10.9.0.0/16", 7, false), ("10.0.0.96/28", 7, true), ("10.9.0.0/16", 99, true)]
-    {
-        let route = Route { destination: destination.parse().unwrap(), nexthop: address(hop) };
-        for lists in [[vec![], vec![route]], [vec![route], vec![]]] {
-            let [old, new] =
-                lists.map(|routes| Some(Object::Router(Router { routes, ..Router::default() })));
-            let mut rig = large_tenant();
-            rig.write(TENANT, 200, old);
-            rig.pass(5_000);
-            rig.agents.get_mut(&3).unwrap().mute = true;
-            rig.write(TENANT, 200, new);
-            rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-            assert_eq!(ready(&rig) < rig.revision, waits, "{route:?}");
-            rig.fanout.applied(rig.agents[&3].stream.unwrap());
-            assert_eq!(ready(&rig), rig.revision, "the others were asked at once");
-        }
-    }
 }
 
 #[test]
@@ -207,9 +144,11 @@ fn a_large_tenants_edit_is_sent_at_once_and_confirmed_within_a_second_or_when_an
 }
 
 #[test]
-fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
+fn deletions_over_the_budget_reach_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
     let mut rig = large_tenant();
-    rig.write(TENANT, 7, None);
+    (100..130).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
+    (100..130).for_each(|id| rig.write(TENANT, id, None));
+    assert_eq!(rig.current(TENANT), [2]);
     rig.pass(220);
     assert_eq!(rig.current(TENANT).len(), 50);
     rig.pass(5_000);
@@ -220,27 +159,22 @@ fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
 }
 
 #[test]
-fn a_named_port_wakes_and_waits_for_only_the_hosts_that_have_asked_for_a_name_since_the_last() {
-    let named = |id| Port { dns: Some(Box::default()), ..port(id, 2) };
-    for is_bound_later in [false, true] {
+fn a_new_name_wakes_only_the_hosts_that_have_asked_for_a_name_since_the_last() {
+    for dns in [Some(Box::default()), None] {
+        let named = |id| Some(Object::Port(Port { dns: dns.clone(), ..port(id, 2) }));
         let mut rig = large_tenant();
-        rig.write(TENANT, 98, Some(Object::Port(named(98))));
-        assert_eq!((rig.current(TENANT), ready(&rig)), (vec![2], rig.revision));
+        rig.write(TENANT, 98, named(98));
+        assert_eq!(rig.current(TENANT), [2]);
 
         let stream = rig.agents[&3].stream.unwrap();
         rig.fanout.want(stream, Want { tenant: TENANT, what: Wanted::Names }, rig.now);
         rig.pump();
         assert!(rig.current(TENANT) == [2, 3] && rig.agents[&3].watched_names[&TENANT]);
 
-        rig.agents.get_mut(&3).unwrap().mute = true;
-        if is_bound_later {
-            rig.write(TENANT, 99, Some(Object::Port(Port { binding: None, ..named(99) })));
-        }
-        rig.write(TENANT, 99, Some(Object::Port(named(99))));
-        assert!(ready(&rig) < rig.revision && !rig.agents[&3].watched_names[&TENANT]);
-        rig.fanout.applied(stream);
-        rig.write(TENANT, 100, Some(Object::Port(named(100))));
-        assert_eq!((rig.current(TENANT), ready(&rig)), (vec![2], rig.revision));
+        rig.write(TENANT, 99, named(99));
+        assert!(rig.current(TENANT) == [2, 3] && !rig.agents[&3].watched_names[&TENANT]);
+        rig.write(TENANT, 100, named(100));
+        assert_eq!(rig.current(TENANT), [2]);
     }
 }
 
@@ -266,15 +200,4 @@ fn an_agent_that_falls_silent_in_a_quiet_cloud_is_gone_within_four_seconds() {
     rig.agents.get_mut(&2).unwrap().mute = true;
     rig.pass(4000);
     assert_eq!(rig.fanout.progress(&mut known, rig.now).presence, [(HostId(2), false)]);
-}
-
-#[test]
-fn a_port_without_a_name_waits_for_the_hosts_that_watch_names_too() {
-    let mut rig = large_tenant();
-    let stream = rig.agents[&3].stream.unwrap();
-    rig.fanout.want(stream, Want { tenant: TENANT, what: Wanted::Names }, rig.now);
-    rig.pump();
-    rig.agents.get_mut(&3).unwrap().mute = true;
-    rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-    assert!(ready(&rig) < rig.revision && !rig.agents[&3].watched_names[&TENANT]);
 }

@@ -1,7 +1,5 @@
 //! Messages between a relay and an API server: who has applied what, and requests to and from agents.
 
-use std::collections::BTreeMap;
-
 use meshgate_model::{Epoch, Format, Formats, HostId, RangeRequest, Receipt, Revision, TenantId};
 use meshgate_schema::Schema;
 
@@ -103,7 +101,7 @@ pub enum ToApi {
 
 /// How far a relay and its agents have got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
+#[schema(skip_unknown, reserved(10))]
 pub struct Progress {
     /// What the relay holds.
     #[schema(1)]
@@ -132,10 +130,6 @@ pub struct Progress {
     /// The same as `revision`. An API server of release 0.4.0 counts `gateways` only up to this.
     #[schema(9)]
     pub on_every_disk: Revision,
-    /// The ports that were placed up to `revision` wait for no agent here. But in these tenants that
-    /// holds only up to the revision given.
-    #[schema(10)]
-    pub awaited: BTreeMap<TenantId, Revision>,
     /// A few agents that are not served, because they hold a history that the store lacks; and its epoch.
     #[schema(11)]
     pub ahead: Vec<(String, Epoch)>,

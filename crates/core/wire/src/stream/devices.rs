@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meshgate_model::{ObjectRef, Version};
+use meshgate_model::{HostId, ObjectRef, Version};
 use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
 use super::{put_message, take_message};
@@ -112,6 +112,8 @@ pub struct Devices {
     pub hook_missing: bool,
     /// The physical networks that the host has been given a device for, each with that device's name.
     pub physical_networks: Arc<[(String, String)]>,
+    /// The gateway that the host would have sent to when it made the list.
+    pub gateway: Option<HostId>,
 }
 
 impl Devices {
@@ -130,6 +132,7 @@ impl Devices {
         Arc::ptr_eq(&self.all, &other.all)
             && self.hook_missing == other.hook_missing
             && self.physical_networks == other.physical_networks
+            && self.gateway == other.gateway
     }
 }
 
@@ -143,7 +146,7 @@ impl From<Vec<Device>> for Devices {
 }
 
 /// The form in which [`Devices`] are sent.
-#[derive(Schema)]
+#[derive(Default, Schema)]
 #[schema(skip_unknown)]
 struct DeviceList {
     #[schema(1)]
@@ -152,6 +155,8 @@ struct DeviceList {
     hook_missing: bool,
     #[schema(3)]
     physical_networks: Vec<(String, String)>,
+    #[schema(4)]
+    gateway: Option<HostId>,
 }
 
 impl Value<'_> for Devices {
@@ -160,13 +165,16 @@ impl Value<'_> for Devices {
             devices: self.all.to_vec(),
             hook_missing: self.hook_missing,
             physical_networks: self.physical_networks.to_vec(),
+            gateway: self.gateway,
         }
         .put(number, out);
     }
 
     fn take(raw: Raw<'_>) -> Result<Self, Error> {
-        let DeviceList { devices, hook_missing, physical_networks } = DeviceList::take(raw)?;
-        Ok(Self { hook_missing, physical_networks: physical_networks.into(), ..devices.into() })
+        let DeviceList { devices, hook_missing, physical_networks, gateway } =
+            DeviceList::take(raw)?;
+        let physical_networks = physical_networks.into();
+        Ok(Self { hook_missing, physical_networks, gateway, ..devices.into() })
     }
 
     fn describe(proto: &mut Proto) -> String {
@@ -186,8 +194,7 @@ mod tests {
         let port = |id| ObjectRef { tenant: TenantId(1), id: Id(id) };
         let ids = (0..2 * MAX_DEVICES as u64).rev().chain([7]);
         let sent: Vec<_> = ids.map(|id| Device { port: port(id), ..Device::default() }).collect();
-        let sent = DeviceList { devices: sent, hook_missing: false, physical_networks: Vec::new() }
-            .encode();
+        let sent = DeviceList { devices: sent, ..DeviceList::default() }.encode();
         let devices = Devices::take(Raw::Bytes(&sent)).unwrap();
         assert_eq!(devices.iter().count(), MAX_DEVICES);
         assert!((0..MAX_DEVICES as u64).all(|id| devices.get(port(id)).is_some()));

@@ -29,26 +29,9 @@ impl WatermarkTracker {
     }
 
     pub fn advance(&mut self, reached: &mut Watermark, to: Revision) {
-        self.advance_except(reached, to, |_, _| false);
-    }
-
-    /// Leaves out the changes that are `held_back`. With one, a tenant's later ones must be too.
-    pub fn advance_except(
-        &mut self,
-        reached: &mut Watermark,
-        to: Revision,
-        held_back: impl Fn(TenantId, Revision) -> bool,
-    ) {
         reached.revision = reached.revision.max(to);
-        let mut left = Vec::new();
-        while let Some(change) = self.waiting.pop_front_if(|change| change.0 <= to) {
-            let (revision, tenant, version) = change;
-            if held_back(tenant, revision) {
-                left.push(change);
-            } else {
-                reached.versions.insert(tenant, version);
-            }
+        while let Some((_, tenant, version)) = self.waiting.pop_front_if(|change| change.0 <= to) {
+            reached.versions.insert(tenant, version);
         }
-        left.into_iter().rev().for_each(|change| self.waiting.push_front(change));
     }
 }

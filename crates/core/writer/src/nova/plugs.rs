@@ -149,9 +149,7 @@ impl Plugs {
                 None
             }
             (_, Some((plug, _))) => {
-                let is_bound = slot == Slot::Bound;
-                let version = if is_bound { plug.placed_at } else { view.version(id.tenant) };
-                let needs = Needs { host: plug.host, placement: plug.placed_at, version, prepared };
+                let needs = Needs { host: plug.host, placement: plug.placed_at, prepared };
                 Some((event(EventName::Plugged, plug), Some(needs)))
             }
             (Some(old), None) => {

@@ -26,12 +26,11 @@ pub(super) enum Slot {
 }
 
 /// A plug is announced only while its host is connected and reports the device under this
-/// placement, and once this version is ready.
+/// placement, and once the port's other host and its gateways have that too.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Needs {
     pub host: HostId,
     pub placement: Version,
-    pub version: Version,
     /// The move that was prepared when it came about. It is held back while another one is.
     pub prepared: Option<Generation>,
 }
@@ -57,16 +56,26 @@ impl Pending {
 
     fn is_due(&self, view: &View, now: Duration) -> bool {
         let port = self.event.port;
-        let is_met = |Needs { host, placement, version, prepared }| {
+        let is_met = |Needs { host, placement, prepared }| {
             let record = view.tenant(port.tenant).and_then(|tenant| tenant.get::<Port>(port.id));
             let prepared_now = record.and_then(|it| it.object.prepared).map(|it| it.generation);
             let device = view.devices(host).and_then(|devices| devices.get(port));
             // A host that is further on in this history than the server may know of a move.
             let known = view.version(port.tenant);
             let is_ahead = |at: Version| at > known && at.epoch() == known.epoch();
+            // The old host of a move must be ready to hand the guest over.
+            let is_behind = |host| {
+                let device = view.devices(host).and_then(|devices| devices.get(port));
+                view.is_present(host) && device.is_some_and(|it| it.placement < placement)
+            };
+            let is_ready = |record: &Port| {
+                !record.object.placed_on().any(is_behind)
+                    && view.is_carried(host, record, (port.tenant, placement))
+            };
             device.is_some_and(|it| it.placement >= placement && !is_ahead(it.placement))
                 && (prepared_now.is_none() || prepared_now == prepared)
-                && view.is_ready(host, port.tenant, version)
+                && view.is_present(host)
+                && record.is_some_and(is_ready)
         };
         self.not_before <= now && self.needs.is_none_or(is_met)
     }

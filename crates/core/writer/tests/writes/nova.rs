@@ -173,13 +173,15 @@ fn nova_hears_of_each_device_that_a_vm_takes_or_leaves() {
 }
 
 #[test]
-fn a_move_is_announced_once_it_is_live_and_its_new_host_has_the_device() {
+fn a_move_is_announced_once_its_old_host_knows_of_it_and_its_new_host_has_the_device() {
     let mut vm = Vm::running();
     let bindings = format!("{}/bindings", vm.path);
     vm.rig.call("admin", "POST", &bindings, json!({"binding": {"host": "host-1"}}));
     vm.report("host-1", None);
     assert_eq!(vm.told(), NOTHING);
     vm.report("host-1", Some((1, false)));
+    assert_eq!(vm.told(), NOTHING, "the old host has yet to hear of the move");
+    vm.report("host-0", Some((1, true)));
     assert_eq!(vm.told(), [Plugged]);
 
     vm.edit(json!({"binding:profile": {"migrating_to": "host-1"}}));

@@ -1,6 +1,6 @@
 //! Hosts, and when a port is `ACTIVE`.
 
-use meshgate_model::{HostId, Revision, TenantId};
+use meshgate_model::{HostId, Revision};
 use meshgate_neutron::state::Port;
 use meshgate_wire::stream::{Device, Devices, Progress};
 use meshgate_writer::Work;
@@ -42,11 +42,10 @@ fn booted() -> (Rig, String, Revision, Revision) {
 }
 
 #[test]
-fn a_port_is_active_once_every_relay_has_applied_it_and_while_its_host_is_there() {
+fn a_port_is_active_by_its_own_hosts_word_whatever_other_relays_lack_and_while_that_is_there() {
     let (mut rig, port, _, after) = booted();
-    report(&mut rig, 0, after, true);
     assert_eq!(rig.get("a", &port)["status"], "DOWN");
-    report(&mut rig, 1, after, true);
+    report(&mut rig, 0, after, true);
     assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
     report(&mut rig, 0, after, false);
     // It may only be changing relays.
@@ -55,19 +54,100 @@ fn a_port_is_active_once_every_relay_has_applied_it_and_while_its_host_is_there(
     assert_eq!(rig.get("a", &port)["status"], "DOWN");
 }
 
+/// Relay 2 has these gateways, which have confirmed so much.
+fn confirm(rig: &mut Rig, confirmed: &[(&str, Revision)]) {
+    let gateways = Vec::from_iter(confirmed.iter().map(|&(name, it)| (rig.agent(name), it)));
+    let (presence, revision) =
+        (gateways.iter().map(|it| (it.0, true)).collect(), rig.store.revision);
+    let progress =
+        Progress { revision, on_every_disk: revision, gateways, presence, ..Progress::default() };
+    rig.servers[0].cache.on_progress(2, &progress, rig.now);
+}
+
+/// Two connected gateways, and a network with source NAT.
+fn with_gateways() -> (Rig, String) {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let revision = rig.store.revision;
+    confirm(&mut rig, &GATEWAYS.map(|it| (it, revision)));
+    (rig, network)
+}
+
+/// Binds an unbound port to a host, which lists it and sends to `gateway`. Returns its path and its revision.
+fn bind(rig: &mut Rig, port: &str, host: &str, gateway: Option<&str>) -> (String, Revision) {
+    let path = format!("ports/{port}");
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": host}}));
+    let (mut devices, revision) = (all_devices(rig, host, true), rig.store.revision);
+    devices[0].1.gateway = gateway.map(|it| rig.agent(it));
+    let presence = vec![(rig.agent(host), true)];
+    let progress = Progress { revision, presence, devices, ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
+    (path, revision)
+}
+
+fn boot(rig: &mut Rig, network: &str, host: &str, gateway: Option<&str>) -> (String, Revision) {
+    let port = rig.create("a", "port", json!({"network_id": network}));
+    bind(rig, &port, host, gateway)
+}
+
 #[test]
-fn a_port_waits_only_for_the_agents_that_a_relay_awaits_in_its_tenant() {
-    let (mut rig, port, before, after) = booted();
-    let tenants: Vec<_> = rig.servers[0].cache.view().tenants().map(|it| it.id()).collect();
-    report(&mut rig, 0, after, true);
-    for (awaited, status) in [(tenants, "DOWN"), (vec![TenantId(77)], "ACTIVE")] {
-        let awaited = awaited.into_iter().map(|tenant| (tenant, before)).collect();
-        let progress =
-            Progress { revision: after, applied: before, awaited, ..Progress::default() };
-        rig.servers[0].cache.on_progress(1, &progress, rig.now);
+fn a_slow_gateway_delays_only_the_ports_whose_hosts_send_to_it() {
+    let (mut rig, network) = with_gateways();
+    let (first, at_first) = boot(&mut rig, &network, "host-0", Some(GATEWAYS[0]));
+    let (second, at_second) = boot(&mut rig, &network, "host-1", Some(GATEWAYS[1]));
+    let statuses = |rig: &mut Rig| [&first, &second].map(|it| rig.get("a", it)["status"].clone());
+    assert_eq!(statuses(&mut rig), ["DOWN", "DOWN"]);
+    confirm(&mut rig, &[(GATEWAYS[1], at_second)]);
+    assert_eq!(statuses(&mut rig), ["DOWN", "ACTIVE"]);
+    confirm(&mut rig, &[(GATEWAYS[0], at_first)]);
+    assert_eq!(statuses(&mut rig), ["ACTIVE", "ACTIVE"]);
+}
+
+#[test]
+fn a_port_that_the_outside_may_call_waits_for_every_gateway_and_one_without_nat_for_none() {
+    let (mut rig, network) = with_gateways();
+    let port = rig.create("a", "port", json!({"network_id": network}));
+    let public = rig.public.clone();
+    rig.create("a", "floatingip", json!({"floating_network_id": public, "port_id": port}));
+    let (port, revision) = bind(&mut rig, &port, "host-0", Some(GATEWAYS[0]));
+    let isolated = rig.create("a", "network", json!({}));
+    let (private, _) = boot(&mut rig, &isolated, "host-0", Some(GATEWAYS[0]));
+    assert_eq!(rig.get("a", &private)["status"], "ACTIVE");
+    for (gateway, status) in GATEWAYS.into_iter().zip(["DOWN", "ACTIVE"]) {
+        confirm(&mut rig, &[(gateway, revision)]);
         assert_eq!(rig.get("a", &port)["status"], status);
-        assert_eq!(rig.servers[0].cache.view().live_revision(), before);
     }
+}
+
+#[test]
+fn the_port_of_a_host_that_names_no_gateway_waits_for_any_one() {
+    let (mut rig, network) = with_gateways();
+    let (port, revision) = boot(&mut rig, &network, "host-0", None);
+    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+    confirm(&mut rig, &[(GATEWAYS[1], revision)]);
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+}
+
+#[test]
+fn a_silent_gateway_is_waited_for_once_and_again_only_when_it_has_caught_up() {
+    let (mut rig, network) = with_gateways();
+    let boot_beside_silence = |rig: &mut Rig| {
+        let (port, revision) = boot(rig, &network, "host-0", Some(GATEWAYS[0]));
+        confirm(rig, &[(GATEWAYS[1], revision)]);
+        port
+    };
+    let first = boot_beside_silence(&mut rig);
+    rig.pass(900);
+    assert_eq!(rig.get("a", &first)["status"], "DOWN");
+    rig.pass(100);
+    assert_eq!(rig.get("a", &first)["status"], "ACTIVE");
+    let second = boot_beside_silence(&mut rig);
+    assert_eq!(rig.get("a", &second)["status"], "ACTIVE");
+
+    let revision = rig.store.revision;
+    confirm(&mut rig, &[(GATEWAYS[0], revision)]);
+    let third = boot_beside_silence(&mut rig);
+    assert_eq!(rig.get("a", &third)["status"], "DOWN");
 }
 
 #[test]
@@ -82,6 +162,7 @@ fn a_port_is_down_without_a_device_that_has_carrier_on_its_own_host() {
         let progress = Progress { applied: after, devices, ..Progress::default() };
         rig.servers[0].cache.on_progress(0, &progress, rig.now);
         assert_eq!(rig.get("a", &port)["status"], status);
+        rig.pass(200);
         assert_eq!(rig.servers[0].cache.view().ports_without_device().count(), missing);
     }
 }
@@ -135,13 +216,14 @@ fn the_old_relay_of_a_host_is_not_believed_once_it_has_let_go() {
 }
 
 #[test]
-fn a_dead_relay_is_waited_for_until_its_hosts_have_moved_or_for_three_seconds() {
+fn a_change_is_live_beside_a_dead_relay_once_its_hosts_have_moved_or_after_three_seconds() {
     for moves in [true, false] {
-        let (mut rig, port, _, after) = booted();
+        let (mut rig, port, before, after) = booted();
         rig.servers[0].cache.on_link_lost(1);
         rig.pass(2000);
         report(&mut rig, 0, after, true);
-        assert_eq!(rig.get("a", &port)["status"], "DOWN");
+        assert_eq!(rig.get("a", &port)["status"], "ACTIVE", "a port waits for no relay");
+        assert_eq!(rig.servers[0].cache.view().live_revision(), before);
         if moves {
             let presence = vec![(rig.agent("host-1"), true)];
             let progress = Progress { applied: after, presence, ..Progress::default() };
@@ -149,7 +231,7 @@ fn a_dead_relay_is_waited_for_until_its_hosts_have_moved_or_for_three_seconds() 
         } else {
             rig.pass(1000);
         }
-        assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+        assert_eq!(rig.servers[0].cache.view().live_revision(), after);
     }
 }
 
@@ -178,13 +260,14 @@ fn a_port_is_not_active_on_a_host_whose_relay_is_too_stale_to_be_waited_for() {
 
 #[test]
 fn a_frozen_relay_is_not_waited_for_once_its_hosts_have_moved() {
-    let (mut rig, port, _, after) = booted();
+    let (mut rig, port, before, after) = booted();
     report(&mut rig, 0, after, true);
-    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE", "a port waits for no relay");
+    assert_eq!(rig.servers[0].cache.view().live_revision(), before);
     let presence = vec![(rig.agent("host-1"), true)];
     let progress = Progress { applied: after, presence, ..Progress::default() };
     rig.servers[0].cache.on_progress(0, &progress, rig.now);
-    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+    assert_eq!(rig.servers[0].cache.view().live_revision(), after);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A host: the datapath between its VMs and the tunnel.
 
 mod guests;
+mod name_misses;
 mod name_watches;
 mod physical;
 mod proxy;
@@ -98,7 +99,9 @@ impl Role for HostShell {
 
     fn hear_of_watches(&mut self, news: WatchNews, uplink: &mut Uplink) {
         let held = self.vms.proxy.as_mut().map(|it| it.watches.hear(news));
-        held.into_iter().flatten().for_each(|lookup| self.look_up(lookup, uplink));
+        held.into_iter()
+            .flatten()
+            .for_each(|lookup| self.look_up(lookup, crate::clock::now(), uplink));
     }
 
     fn use_paths(&mut self) {
@@ -114,6 +117,9 @@ impl Role for HostShell {
                 now,
             );
             self.vms.on_config();
+            if let Some(proxy) = &mut self.vms.proxy {
+                proxy.misses.heard_relay(freshness.staleness + waited, now);
+            }
         }
     }
 
@@ -270,8 +276,7 @@ impl Role for HostShell {
 
     fn next_deadline(&self) -> Option<Duration> {
         let taps = self.vms.taps.as_ref().and_then(Taps::next_deadline);
-        let proxy =
-            self.vms.proxy.as_ref().and_then(|it| it.stream.is_ready.then_some(Duration::ZERO));
+        let proxy = self.vms.proxy.as_ref().and_then(|it| it.deadline());
         self.host
             .next_deadline()
             .into_iter()
@@ -285,6 +290,7 @@ impl Role for HostShell {
         self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
         self.follow_guests(now, uplink);
         self.read_proxy(now, uplink);
+        self.answer_misses(now);
         self.vms.physical.on_timer(now);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
@@ -294,7 +300,10 @@ impl Role for HostShell {
             self.vms.set_sightings(sightings);
         }
         // Without its config, a host does not know which devices to look for.
-        self.host.id().and_then(|_| self.vms.take_changed_devices(|it| self.host.is_cut_off(it)))
+        self.host.id()?;
+        let mut devices = self.vms.take_changed_devices(|it| self.host.is_cut_off(it))?;
+        devices.gateway = self.host.gateway();
+        Some(devices)
     }
 
     fn flush(&mut self) {

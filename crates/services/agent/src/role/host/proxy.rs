@@ -7,14 +7,14 @@ use meshgate_datapath::{DropReason, ProxyShares};
 use meshgate_wire::{
     admin::{Trace, TraceOutcome, TraceStep},
     proxy::{
-        Check, Found, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, Occupant, ProxyTrouble,
-        ToProxy,
+        Check, Found, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, Occupant, Owner,
+        ProxyTrouble, Question, ToProxy,
     },
     stream::{FromAgent, Want, Wanted, take_message},
 };
 use mio::Registry;
 
-use super::{HostShell, Outputs, name_watches::NameWatches};
+use super::{HostShell, Outputs, name_misses::NameMisses, name_watches::NameWatches};
 use crate::{Args, clock, net::ProxyStream, role::Uplink};
 
 /// A proxy that has missed this many reports of its health is reported as down.
@@ -26,6 +26,7 @@ pub struct Proxy {
     /// Counted apart, because one frame of TCP can hold many queries.
     lookups: ProxyShares,
     pub watches: NameWatches,
+    pub misses: NameMisses,
     reported: ProxyTrouble,
     /// When that was, or when the agent started.
     reported_at: Duration,
@@ -37,12 +38,13 @@ impl Proxy {
         let stream = ProxyStream::listen(path, registry).with_context(|| {
             format!("cannot listen on {}; choose another --proxy-socket", path.display())
         })?;
-        let (frames, lookups, watches, reported) = Default::default();
+        let (frames, lookups, watches, misses, reported) = Default::default();
         Ok(Some(Box::new(Self {
             stream,
             frames,
             lookups,
             watches,
+            misses,
             reported,
             reported_at: clock::now(),
         })))
@@ -67,6 +69,10 @@ impl Proxy {
     pub fn send_check(&mut self, check: Check) -> Result<(), DropReason> {
         let has_room = self.stream.has_room();
         has_room.then(|| self.stream.send(&ToProxy::Check(check.into()))).ok_or(DropReason::NoProxy)
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.stream.is_ready.then_some(Duration::ZERO).or_else(|| self.misses.deadline())
     }
 
     pub fn trouble(&self, now: Duration) -> ProxyTrouble {
@@ -94,6 +100,7 @@ impl HostShell {
         if proxy.stream.accept() {
             tracing::info!("a proxy has connected");
             proxy.watches.drop_held();
+            proxy.misses.drop_held();
         }
         proxy.stream.read();
         let (mut inbox, mut taken) = (mem::take(&mut proxy.stream.inbox), 0);
@@ -116,13 +123,23 @@ impl HostShell {
     }
 
     /// Answers a lookup, or holds it.
-    pub(super) fn look_up(&mut self, lookup: Lookup, uplink: &mut Uplink) {
+    pub(super) fn look_up(&mut self, lookup: Lookup, now: Duration, uplink: &mut Uplink) {
         let Some(proxy) = &mut self.vms.proxy else { return };
         let (number, tenant) = (lookup.number, lookup.port.tenant);
-        if !(proxy.watches.must_hold(tenant) && self.host.may_lack_answer(tenant, &lookup.question))
-        {
+        let may_lack = self.host.may_lack_answer(tenant, &lookup.question);
+        if !(may_lack && proxy.watches.must_hold(tenant)) {
             let found = self.host.look_up(lookup.port, &lookup.question);
-            return proxy.stream.send(&ToProxy::Found(number, found));
+            let is_miss = match lookup.question {
+                // A name in a network's own domain goes to the forwarders if no port has it.
+                Question::Name(_) => matches!(found.owner, Owner::Nobody | Owner::Outside),
+                _ => found.owner == Owner::Nobody,
+            };
+            if !(may_lack && is_miss && proxy.misses.may_hold(tenant, now)) {
+                proxy.stream.send(&ToProxy::Found(number, found));
+            } else if proxy.misses.hold(lookup, self.host.time_at(now), now) {
+                self.host.confirm_config(tenant, now);
+            }
+            return;
         }
         match proxy.watches.hold(lookup) {
             Some(true) => {
@@ -131,6 +148,18 @@ impl HostShell {
             Some(false) => {}
             None => proxy.stream.send(&ToProxy::Found(number, Found::default())),
         }
+    }
+
+    /// Answers the lookups that have waited for the store to confirm this host's config.
+    pub(super) fn answer_misses(&mut self, now: Duration) {
+        let is_due = |it: &&mut Box<Proxy>| it.misses.deadline().is_some_and(|at| at <= now);
+        let Some(proxy) = self.vms.proxy.as_mut().filter(is_due) else { return };
+        for Lookup { number, port, question } in proxy.misses.release(self.host.confirmed_at(), now)
+        {
+            proxy.stream.send(&ToProxy::Found(number, self.host.look_up(port, &question)));
+        }
+        // They came after the last request, or that was lost with its stream.
+        proxy.misses.waiting().into_iter().for_each(|it| self.host.confirm_config(it, now));
     }
 
     fn hear_proxy(&mut self, message: FromProxy, now: Duration, uplink: &mut Uplink) {
@@ -148,7 +177,7 @@ impl HostShell {
             FromProxy::Lookup(lookup) => {
                 let Some(proxy) = &mut out.vms.proxy else { return };
                 match proxy.lookups.take(lookup.port, now) {
-                    true => self.look_up(lookup, uplink),
+                    true => self.look_up(lookup, now, uplink),
                     false => proxy.stream.send(&ToProxy::Found(lookup.number, Found::default())),
                 }
             }
