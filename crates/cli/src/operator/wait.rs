@@ -108,7 +108,7 @@ async fn is_unsaved(client: &Client, revision: Revision, patience: Duration) -> 
     newest.is_some_and(|it| it < revision)
 }
 
-fn render(Wait { revision, done, stragglers, absent, closed }: &Wait) -> String {
+fn render(Wait { revision, done, stragglers, absent, closed, .. }: &Wait) -> String {
     let mut text = if *done {
         format!("Revision {revision} is live on every connected host and gateway.\n")
     } else if let Some(why) = closed {

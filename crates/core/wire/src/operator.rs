@@ -231,6 +231,9 @@ pub struct Wait {
     pub stragglers: Vec<Agent>,
     /// The names of the enrolled agents that no relay has. They are not waited for.
     pub absent: Vec<String>,
+    /// Those that may be at a relay which only other servers hear. It is not `done` while there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unknown: Vec<String>,
     /// What the store's epoch waits for, if it has not opened. It is not `done` then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub closed: Option<String>,

@@ -38,7 +38,7 @@ impl Client {
         self.attempt(server, &Request::get("/meshgate/v1/status")).await.into_result()?.json()
     }
 
-    /// Waits until every connected agent has applied `revision`, or else all that is saved now.
+    /// Waits until every agent that the server hears has applied `revision`, or else all that is saved now.
     pub async fn wait(
         &self,
         mut revision: Option<Revision>,
@@ -49,7 +49,9 @@ impl Client {
             let slice = patience.saturating_sub(began.elapsed()).min(WAIT_SLICE).as_millis();
             let which =
                 revision.map_or_else(String::new, |revision| format!("&revision={}", revision.0));
-            let request = Request::get(format!("/meshgate/v1/wait?timeout_ms={slice}{which}"));
+            let request = Request::get(format!(
+                "/meshgate/v1/wait?heard_only=true&timeout_ms={slice}{which}"
+            ));
             let wait: Wait = self.call(request).await?.json()?;
             if wait.done || began.elapsed() >= patience {
                 return Ok(wait);

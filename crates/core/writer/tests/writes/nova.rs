@@ -526,6 +526,21 @@ fn a_host_that_leaves_for_a_relay_which_the_server_misses_is_not_called_down() {
 }
 
 #[test]
+fn a_server_that_starts_with_its_relays_calls_no_port_down_until_hosts_have_had_time_to_return() {
+    let mut vm = Vm::running();
+    vm.restart(0);
+    vm.rig.servers[0].cache.expect_relays(1);
+    let host = vm.rig.agent("host-0");
+    for (presence, pause) in [(vec![], 2_000), (vec![(host, true)], 900)] {
+        vm.progress(Progress { presence, ..Progress::default() });
+        vm.rig.pass(pause);
+        assert_eq!(vm.rig.get("admin", &vm.path)["status"], "N/A");
+    }
+    vm.rig.pass(100);
+    assert_eq!(vm.rig.get("admin", &vm.path)["status"], "DOWN");
+}
+
+#[test]
 fn a_move_to_a_host_that_has_left_is_called_off_only_if_nobody_hears_the_missing_relay() {
     for is_relay_dead in [false, true] {
         let mut vm = Vm::running();

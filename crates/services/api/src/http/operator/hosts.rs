@@ -5,7 +5,7 @@ use meshgate_model::{Host, HostRole};
 use meshgate_neutron::{Error, Response, Tenant, state::Port};
 use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::operator::{Hosts, Join, NameStatus, PreparedMove};
-use meshgate_writer::{IdempotencyKey, View, Work, Write};
+use meshgate_writer::{IdempotencyKey, Presence, View, Work, Write};
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -127,7 +127,7 @@ async fn require_silent(server: &Server, view: &View, name: &str) -> Result<(), 
     let has_witness = answers.iter().any(|(_, answer)| answer.is_some());
     let mut concerned = view.hosts().filter(|(id, it)| *id == gateway || it.role == HostRole::Host);
     let may_be_elsewhere =
-        view.may_hear_less() && concerned.any(|(id, _)| view.is_out_of_sight(id));
+        view.may_hear_less() && concerned.any(|(id, _)| view.presence(id) == Presence::Unknown);
     if may_be_elsewhere || view.misses_a_relay() && !has_witness {
         return Err(Error::unavailable(format!(
             "This server misses a relay, and cannot tell whether {name} still runs. Ask another server, or \

@@ -18,6 +18,8 @@ const RECHECK_TIME: Duration = Duration::from_millis(100);
 pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
     let (server, engine) = (&operator.server, &operator.server.engine);
     let patience = operator.parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
+    // A caller that asks every server has the others answer for the agents that this one misses.
+    let is_one_of_all = operator.parameter("heard_only")?.unwrap_or(false);
     let deadline = Instant::now() + Duration::from_millis(patience.into());
     let revision = match operator.parameter("revision")? {
         Some(number) => Revision(number),
@@ -48,10 +50,12 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
         let (agents, closed) = (server.agents(&view).await, view.why_closed());
         let (connected, absent): (Vec<_>, _) = agents.into_iter().partition(|a| a.connected);
         let stragglers: Vec<_> = connected.into_iter().filter(|a| a.applied < revision).collect();
-        let done = live && stragglers.is_empty() && closed.is_none();
+        let mut absent = Vec::from_iter(absent.into_iter().map(|agent| agent.name));
+        let may_be_connected = view.may_hear_less() && !is_one_of_all;
+        let unknown = if may_be_connected { std::mem::take(&mut absent) } else { Vec::new() };
+        let done = live && stragglers.is_empty() && unknown.is_empty() && closed.is_none();
         if done || Instant::now() >= deadline {
-            let absent = absent.into_iter().map(|agent| agent.name).collect();
-            return Ok(Json(Wait { revision, done, stragglers, absent, closed }));
+            return Ok(Json(Wait { revision, done, stragglers, absent, unknown, closed }));
         }
         sleep(RECHECK_TIME).await;
     }
