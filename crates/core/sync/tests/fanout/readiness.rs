@@ -45,7 +45,7 @@ fn a_change_that_takes_an_address_from_a_host_goes_to_all_at_once() {
 }
 
 #[test]
-fn so_does_a_port_whose_address_lies_in_another_ports_pair() {
+fn a_port_whose_address_lies_in_another_ports_pair_goes_to_all_at_once() {
     for (cidr, length, is_within) in [(99, 32, true), (98, 31, true), (98, 32, false)] {
         let cidr = ipnet::IpNet::new(address(cidr), length).unwrap();
         let address_pairs = [AddressPair { cidr, mac: Mac::default() }][..].into();
