@@ -5,7 +5,6 @@
 
 use std::net::{IpAddr, SocketAddrV4};
 
-use meshgate_model::ObjectRef;
 use meshgate_model::Port;
 use meshgate_wire::{
     packet::{Arp, EtherType, Ethernet, Ip, Transport, protocol},
@@ -201,7 +200,7 @@ pub fn after(
             return Some(DropReason::NoFlow.into());
         }
         Source::Guest(came) if came == host.now => return None,
-        _ if replaces_open_flow(host, local, ct_state) => return Some(DropReason::NoFlow.into()),
+        _ if replaces_open_flow(host, ct_state) => return Some(DropReason::NoFlow.into()),
         Source::OldHost(run, came)
             if flow.belongs_to_run() && may_be_outdated(host, local, (run, came), ct_state) =>
         {
@@ -275,22 +274,16 @@ fn hold(
 
 /// Later frames may have overtaken one that was held, or that the old host has passed on. So such a
 /// frame must not take a tuple from a connection that is open.
-fn replaces_open_flow(host: &HostView, local: &LocalPort, ct_state: &CtState) -> bool {
+fn replaces_open_flow(host: &HostView, ct_state: &CtState) -> bool {
     let CtState::New(new) = ct_state else { return false };
     let held = host.flows.find(new.port_index, new.sent_by(Side::Vm), host.now);
-    // What a middlebox hands back meets the flow that it has opened itself, on its way there. So does
-    // what the host of a deleted VM returns.
-    let has_lost_peer = |held: &Flow| {
-        let is_port = ![End::OUTSIDE.port, FILTERED].contains(&held.peer);
-        is_port && host.location(ObjectRef { id: held.peer, ..local.id() }).is_none()
-    };
+    // What a middlebox hands back meets the flow that it has opened itself, on its way there.
     let is_own = |held: &Flow| match new.protocol() {
         protocol::TCP => held.state() == State::HalfOpen && held.opening == new.opening,
         _ => !held.is_translated(),
     };
     held.is_some_and(|Found { flow, .. }| {
-        flow.state() != State::Closed
-            && !((new.peer == FILTERED || has_lost_peer(&flow)) && is_own(&flow))
+        flow.state() != State::Closed && !(new.peer == FILTERED && is_own(&flow))
     })
 }
 

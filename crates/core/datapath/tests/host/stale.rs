@@ -76,43 +76,6 @@ fn a_reused_address_inherits_nothing_and_a_stale_sender_is_told() {
 }
 
 #[test]
-fn a_stale_hosts_first_call_to_a_reused_address_comes_back_and_reaches_the_new_vm_once() {
-    let calls = [("10.0.0.6", Kind::tcp("S", 0, 0), 0), ("10.0.1.6", Kind::Udp, 1)];
-    let cases = calls.into_iter().flat_map(|it| [(it.clone(), 150), (it, 250)]);
-    for ((address, kind, routers), delay) in cases {
-        let mut world = World::new();
-        let (client, old) = (world.vm(0, "10.0.0.5"), world.vm(1, address));
-        world.vm(1, "10.0.0.7");
-        let mut call = world.packet(client, &format!("{address}:80"), kind);
-        let frame = world.frame(client, &call.bytes());
-        world.cut(0, true);
-        world.edit(|cloud| cloud.delete(old.id));
-        let new = world.vm(2, address);
-        world.send_frame(0, client, frame);
-        assert!(world.arrival().is_none(), "the old VM's host judges nothing in its place");
-        world.wait(delay);
-        world.cut(0, false);
-        call.ttl -= routers;
-        assert_eq!(world.arrival(), (delay < 200).then_some((new.into(), call)), "{address}");
-        assert!(world.arrival().is_none());
-    }
-}
-
-#[test]
-fn a_call_that_has_come_back_must_pass_the_rules_that_its_sender_then_has() {
-    let mut world = World::new();
-    let (client, old) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.6"));
-    world.vm(1, "10.0.0.7");
-    world.cut(0, true);
-    world.edit(|cloud| cloud.delete(old.id));
-    world.vm(2, "10.0.1.6");
-    world.edit(|cloud| cloud.delete(Cloud::EGRESS));
-    assert!(world.connect(client, "10.0.1.6:80", TCP).is_none());
-    world.cut(0, false);
-    assert!(world.arrival().is_none());
-}
-
-#[test]
 fn a_deleted_vm_on_a_stale_host_reaches_nobody() {
     let mut world = World::new();
     let ghost = world.vm(0, "10.0.0.5");

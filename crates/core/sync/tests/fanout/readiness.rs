@@ -144,14 +144,21 @@ fn a_large_tenants_edit_is_sent_at_once_and_confirmed_within_a_second_or_when_an
 }
 
 #[test]
-fn deletions_over_the_budget_reach_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
+fn deletions_over_the_budget_reach_all_hosts_in_one_round() {
     let mut rig = large_tenant();
     (100..130).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
     (100..130).for_each(|id| rig.write(TENANT, id, None));
     assert_eq!(rig.current(TENANT), [2]);
     rig.pass(220);
     assert_eq!(rig.current(TENANT).len(), 50);
-    rig.pass(5_000);
+}
+
+#[test]
+fn a_storm_reaches_all_hosts_in_the_fourth_round() {
+    let mut rig = large_tenant();
+    rig.write(TENANT, 7, None);
+    // Its confirmation sets the hosts' heartbeats, and they have just had one.
+    rig.pass(5_820);
     (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
     let counts = [(); 4].map(|()| (rig.pass(200), rig.current(TENANT).len()).1);
     // A heartbeat takes it to a few hosts sooner.

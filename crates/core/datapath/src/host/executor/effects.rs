@@ -52,9 +52,6 @@ impl Executor {
             SideEffect::Relayed(port, run, frame) => {
                 self.enqueue(Entry::Vm { port, origin: Origin::OldHost(run) }, frame)
             }
-            SideEffect::Returned(port, version, frame) => {
-                self.enqueue(Entry::Vm { port, origin: Origin::Returned(version) }, frame)
-            }
             SideEffect::Want(tenant, what) => output.want(tenant, what, *now, sink),
             SideEffect::Hint(hint, to, port, message) => {
                 output.rate_limited(hint, *now, |output| {
