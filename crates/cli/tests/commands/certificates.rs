@@ -35,7 +35,7 @@ fn enrol(cloud: &Cloud, name: &str) {
     cloud.run(&format!("enrol {name} --role {role} {place} --out {out}")).expect(0, &["Enrolled"]);
 }
 
-fn stop(cloud: &Cloud, name: &str) {
+pub fn stop(cloud: &Cloud, name: &str) {
     cloud.signal(name, Signal::TERM);
     // Its folders stay locked until the last of its threads has ended.
     let process = format!("/proc/{}/status", cloud.process(name)["pid"]);
@@ -56,14 +56,17 @@ fn await_health(cloud: &Cloud) {
     eventually("all is well", || cloud.run("status").code == Some(0));
 }
 
-fn connect(cloud: &Cloud, credentials: &Credentials) -> StreamOwned<ClientConnection, TcpStream> {
+pub fn connect(
+    cloud: &Cloud,
+    credentials: &Credentials,
+) -> StreamOwned<ClientConnection, TcpStream> {
     let tls = ClientConnection::new(credentials.client_config(), control_name()).unwrap();
     let socket = TcpStream::connect(cloud.flag("relay-0", "--listen")).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     StreamOwned::new(tls, socket)
 }
 
-fn credentials_of(cloud: &Cloud, name: &str) -> Credentials {
+pub fn credentials_of(cloud: &Cloud, name: &str) -> Credentials {
     // They are read once, because the folder is gone at once.
     let (copy, folder) = (tempfile::tempdir().unwrap(), cloud.flag(name, "--credentials"));
     for file in ["ca.pem", "cert.pem", "key.pem"] {
@@ -142,7 +145,7 @@ fn a_new_secret_shuts_a_thief_out_and_replaces_every_tunnel_key() {
     assert!(stream.write_all(&hello).and_then(|()| stream.read_exact(&mut [0])).is_err());
 }
 
-fn say(stream: &mut impl Write, message: &FromAgent) {
+pub fn say(stream: &mut impl Write, message: &FromAgent) {
     let mut bytes = Vec::new();
     put_message(&mut bytes, message);
     stream.write_all(&bytes).unwrap();

@@ -232,15 +232,48 @@ fn an_agent_that_has_only_just_come_to_a_relay_is_called_with_the_others() {
 #[test]
 fn an_agent_follows_the_call_from_a_third_relay_that_freezes() {
     let mut fleet = Fleet::settled();
-    let mut left_behind = || {
-        fleet.set(0..4, State::Frozen);
+    let left_behind = |half: std::ops::Range<usize>| {
+        fleet.set(half.clone(), State::Frozen);
+        assert!(fleet.agents_of(State::Frozen) > AGENTS / 3);
         fleet.run(400);
         let stranded = fleet.agents_of(State::Frozen);
-        fleet.set(0..4, State::Well);
+        fleet.set(half, State::Well);
         fleet.run(12_000);
         stranded
     };
-    assert_eq!([left_behind(), left_behind(), left_behind()], [0; 3]);
+    assert_eq!([0..4, 4..8, 0..4, 4..8].map(left_behind), [0; 4]);
+}
+
+#[test]
+fn a_stall_of_60_ms_moves_nobody_and_a_relay_that_stalls_for_longer_is_left_within_120() {
+    for offset in [0, STEP_MS] {
+        let mut fleet = Fleet::settled();
+        // By then all have their standby streams.
+        fleet.run(20_000 + offset);
+        fleet.set([0], State::Frozen);
+        let stalled = fleet.run(60);
+        fleet.set([0], State::Well);
+        assert_eq!((stalled.moves, fleet.run(5_000).moves), (0, 0));
+        fleet.set([0], State::Frozen);
+        assert_eq!((fleet.run(120).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
+    }
+}
+
+#[test]
+fn a_relay_that_stalls_again_and_again_gets_its_agents_back_ever_more_seldom() {
+    let mut fleet = Fleet::settled();
+    fleet.set([0], State::Frozen);
+    let (own, mut moves) = (fleet.agents_of(State::Frozen), 0);
+    for _ in 0..60 {
+        fleet.set([0], State::Frozen);
+        moves += fleet.run(300).moves;
+        fleet.set([0], State::Well);
+        moves += fleet.run(2_700).moves;
+    }
+    assert!(moves <= 5 * own, "{moves} moves of {own} agents in three minutes");
+    fleet.run(130_000);
+    fleet.set([0], State::Frozen);
+    assert_eq!(fleet.agents_of(State::Frozen), own);
 }
 
 #[test]

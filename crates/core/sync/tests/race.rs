@@ -62,7 +62,7 @@ impl Stream {
             }
         }
         let arrived = self.batches.iter().filter(|it| it.1 == ms);
-        Ok(arrived.map(|it| if it.2 { Offer::Fresh } else { Offer::Something }).max())
+        Ok(arrived.map(|it| if it.2 { Offer::Fresh(Revision(2)) } else { Offer::Something }).max())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::Revision;
-use meshgate_sync::follow::{Action, Reason, RelaySelector};
+use meshgate_sync::follow::{Action, Offer, Reason, RelaySelector, Rivals};
 use meshgate_sync::timing::PROBE_WAIT;
 use meshgate_wire::stream::RelayProbe;
 
@@ -295,5 +295,49 @@ fn an_agent_that_was_called_to_a_stale_relay_goes_back_in_time() {
         assert_eq!(agent.run(100, |relay| if relay == home { FROZEN } else { STALE }), 1);
         agent.run(2_500, |relay| if relay == home { FRESH } else { STALE });
         assert_eq!(agent.relay, Some(home), "seed {seed}");
+    }
+}
+
+/// Its kernel stood still too, so the heartbeats come only some time after it runs again.
+#[test]
+fn a_stall_of_its_own_machine_is_not_held_against_its_relay() {
+    for (seed, stall_ms) in (0..100).flat_map(|seed| [(seed, 1_600), (seed, 3_000)]) {
+        let mut agent = Agent::settled(seed);
+        agent.ms += stall_ms;
+        assert_eq!(agent.run(200, |_| FROZEN) + agent.run(5_000, |_| FRESH), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_agent_that_has_just_started_waits_for_a_relay_that_says_its_handshakes_are_many() {
+    for has_line in [false, true] {
+        let (mut selector, mut streams) = (RelaySelector::new(RELAYS, 1), 0);
+        for now in (0..390).map(|step| Duration::from_millis(10 * step)) {
+            while let Some(action) = selector.poll(Revision(1), now) {
+                match action {
+                    Action::Ask(_, asked) => {
+                        selector
+                            .reply(RelayProbe { revision: Revision(2), has_line, ..asked }, now);
+                    }
+                    _ => streams += 1,
+                }
+            }
+        }
+        assert_eq!(streams == 1, has_line, "{streams} streams");
+    }
+}
+
+#[test]
+fn a_called_agent_takes_whichever_stream_first_brings_what_the_call_spoke_of() {
+    for (brought, wins) in [(1, false), (2, true)] {
+        let (mut agent, mut rivals) = (Agent::settled(1), Rivals::default());
+        agent.run(20_000, |_| FRESH);
+        let home = agent.relay.unwrap();
+        agent.selector.called(home, Revision(2), Duration::from_millis(agent.ms));
+        assert_eq!(agent.run(30, |relay| if relay == home { FROZEN } else { FRESH }), 1);
+        let now = Duration::from_millis(agent.ms);
+        rivals.add_served(home, (), Reason::Called, now);
+        rivals.listen(&mut agent.selector, now, |()| Ok(Some(Offer::Fresh(Revision(brought)))));
+        assert_eq!(rivals.take_winner(&mut agent.selector, now).is_some(), wins);
     }
 }

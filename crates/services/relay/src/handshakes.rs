@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
@@ -45,6 +46,17 @@ const EVENTS_PER_TURN: usize = 16;
 const ACCEPTS_PER_TURN: usize = 256;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
+/// How many handshakes are under way, for the thread that answers probes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Line(Arc<AtomicUsize>);
+
+impl Line {
+    /// Whether a new one waits for others.
+    pub fn is_long(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > EVENTS_PER_TURN
+    }
+}
+
 struct Handshake {
     channel: Channel,
     from: IpAddr,
@@ -65,6 +77,7 @@ pub(crate) struct Handshakes {
     /// It had no room, and looks for some again then.
     full_until: Option<Instant>,
     last_token: usize,
+    line: Line,
     scratch: Vec<u8>,
 }
 
@@ -73,6 +86,8 @@ impl Handshakes {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
+        // Before the first round trip is measured, since the timeout falls only slowly from there.
+        meshgate_sys::resend_soon(&socket);
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(socket.into()));
@@ -96,8 +111,13 @@ impl Handshakes {
             max_open: MAX_OPEN,
             full_until: None,
             last_token: LISTENER.0,
+            line: Line::default(),
             scratch,
         })
+    }
+
+    pub fn line(&self) -> Line {
+        self.line.clone()
     }
 
     /// Gives `ended` each stream whose client has proved who it is, or the reason why it has not.
@@ -108,6 +128,7 @@ impl Handshakes {
         let (mut events, mut swept) = (Events::with_capacity(EVENTS_PER_TURN), Instant::now());
         let mut has_backlog = false;
         loop {
+            self.line.0.store(self.open.len(), Ordering::Relaxed);
             let pause = self.full_until.map(|it| it.saturating_duration_since(Instant::now()));
             let patience = if has_backlog { pause.unwrap_or_default() } else { SWEEP_PERIOD };
             match self.poll.poll(&mut events, Some(patience)) {

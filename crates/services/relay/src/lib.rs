@@ -66,8 +66,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (arrived, arrivals) = std::sync::mpsc::sync_channel(ARRIVALS_QUEUE_ITEMS);
     let cannot_listen = || format!("cannot listen on {}; choose another --listen", args.listen);
     let handshakes = Handshakes::listen(args.listen, tls).with_context(cannot_listen)?;
-    let (server, waker) =
-        Server::bind(args.listen, feed, arrivals, metrics).with_context(cannot_listen)?;
+    let (server, waker) = Server::bind(args.listen, feed, arrivals, handshakes.line(), metrics)
+        .with_context(cannot_listen)?;
     args.metrics.serve(registry, health).await?;
 
     let (waker, (stopped, mut why_stopped)) = (Arc::new(waker), mpsc::unbounded_channel());

@@ -9,7 +9,7 @@ use meshgate_wire::stream::RelayProbe;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 
-use crate::metrics::Metrics;
+use crate::{handshakes::Line, metrics::Metrics};
 
 /// How many datagrams one turn of the loop reads, and how many calls it makes.
 const DATAGRAMS_PER_TURN: usize = 256;
@@ -24,16 +24,22 @@ pub(crate) struct ProbePort {
     pub peers: PeerWatch,
     pub starvation: Starvation,
     pub lacks_api: bool,
+    handshakes: Line,
 }
 
 impl ProbePort {
-    pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        registry: &Registry,
+        token: Token,
+        handshakes: Line,
+    ) -> io::Result<Self> {
         let mut socket = UdpSocket::bind(address)?;
         meshgate_sys::mark_as_control(&socket);
         let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         registry.register(&mut socket, token, Interest::READABLE)?;
         let (peers, starvation) = (PeerWatch::new(rand::random()), Starvation::default());
-        Ok(Self { socket, is_readable: false, peers, starvation, lacks_api: false })
+        Ok(Self { socket, is_readable: false, peers, starvation, lacks_api: false, handshakes })
     }
 
     /// Reads some datagrams, and answers the questions among them.
@@ -50,7 +56,11 @@ impl ProbePort {
             self.peers.receive(from, probe, now);
             if probe.is_question() {
                 let reply = fanout.answer(probe, self.starvation.is_starved(), now);
-                let reply = RelayProbe { lacks_api: self.lacks_api, ..reply };
+                let reply = RelayProbe {
+                    lacks_api: self.lacks_api,
+                    has_line: self.handshakes.is_long(),
+                    ..reply
+                };
                 let _ = self.socket.send_to(&reply.encode(), from);
             }
         }

@@ -30,7 +30,7 @@ pub(crate) struct Stream {
     /// The newest that the client supports, once it has said hello.
     format: Option<Format>,
     /// An agent has listed its relays. It may then put off its hello for as long as it likes.
-    may_stand_by: bool,
+    pub may_stand_by: bool,
     has_called_roll: bool,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,

@@ -25,6 +25,15 @@ pub fn mark_as_control(socket: &impl AsFd) {
     _ = set_option(socket, libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE);
 }
 
+/// Linux 6.15 has it, and `libc` does not yet.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
+/// Has a lost segment sent again after a round trip and 20 ms, and not 200. On a quiet stream no later segment shows
+/// the loss. It also limits how long acknowledgements are delayed. An older kernel refuses, which is no error.
+pub fn resend_soon(socket: &impl AsFd) {
+    _ = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, 20_000);
+}
+
 /// The kernel hands a listener each connection only with its first bytes, or after a second without any. So a
 /// crowd cannot push a caller out between its handshake and its request. A refusal is no error.
 pub fn defer_accept(listener: &impl AsFd) {

@@ -133,7 +133,8 @@ impl PeerWatch {
         if now < self.last_round + PEER_PROBE_PAUSE {
             return;
         }
-        let has_stalled = std::mem::replace(&mut self.last_round, now) + OWN_STALL < now;
+        let gap = now - std::mem::replace(&mut self.last_round, now);
+        let has_stalled = gap > OWN_STALL;
         let stalled_lately = self.last_stall.is_some_and(|at| now < at + UNSTEADY_TIME);
         self.is_unsteady = stalled_lately && (self.is_unsteady || has_stalled);
         self.last_stall = has_stalled.then_some(now).or(self.last_stall);
@@ -149,6 +150,9 @@ impl PeerWatch {
             if peer.owes.is_none() {
                 peer.unanswered = 0;
             }
+            // Time in which this relay could not ask is not the peer's.
+            let missed = gap.saturating_sub(2 * PEER_PROBE_PAUSE);
+            peer.owes.iter_mut().for_each(|(_, since)| *since += missed);
             let (revision, since) = *peer.owes.get_or_insert((held, now));
             if now + peer.unanswered * PEER_PROBE_PAUSE < since + peer.patience {
                 peer.unanswered += 1;

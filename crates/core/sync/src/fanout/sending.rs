@@ -106,7 +106,7 @@ impl Fanout {
                 subscriber.write_notice(stale_ms, now, out);
             }
         } else if subscriber.is_held || subscriber.step(&self.catalog, &mut self.step) {
-            let can_wait = wanted == Some(Priority::Prompt);
+            let can_wait = wanted >= Some(Priority::Prompt) && !self.gateways.contains(&stream);
             let freshness = (self.fresh_at, stale_ms);
             subscriber.write_batch(&self.catalog, freshness, can_wait, now, &mut self.step, out);
         } else {

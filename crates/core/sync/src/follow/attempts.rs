@@ -7,6 +7,9 @@ use crate::timing::{HEARTBEAT, JOIN_TIMEOUT, Now, SILENCE};
 /// A relay whose stream has failed is the last choice for this long.
 const DISGRACE: Duration = Duration::from_secs(30);
 
+/// So is one from which the agent has been called again this soon after it could go back, and each time for twice as long.
+const RELAPSE: Duration = Duration::from_secs(60);
+
 /// A relay that answers no probe may be far away, so each stream to it gets twice as long as the one
 /// before, this many times.
 const MAX_DOUBLINGS: u32 = 3;
@@ -35,6 +38,8 @@ struct Record {
 #[derive(Debug)]
 pub(super) struct Attempts {
     relays: Vec<Record>,
+    /// For each, how often in a row the agent has been called away from it, and until when another call adds to that.
+    calls: Vec<(u32, Now)>,
     /// How many streams have been opened since a fresh batch last came.
     pub count: usize,
     pub probes_have_worked: bool,
@@ -42,7 +47,8 @@ pub(super) struct Attempts {
 
 impl Attempts {
     pub fn new(relays: usize) -> Self {
-        Self { relays: vec![Record::default(); relays], count: 0, probes_have_worked: false }
+        let calls = vec![(0, Now::ZERO); relays];
+        Self { relays: vec![Record::default(); relays], calls, count: 0, probes_have_worked: false }
     }
 
     pub fn may_try(&self, relay: usize, answers: bool, now: Now) -> bool {
@@ -115,7 +121,17 @@ impl Attempts {
     }
 
     pub fn disgrace(&mut self, relay: usize, now: Now) {
-        self.relays[relay].disgraced = now + DISGRACE;
+        let record = &mut self.relays[relay];
+        record.disgraced = record.disgraced.max(now + DISGRACE);
+    }
+
+    /// One stall is forgiven. A machine that stalls again and again would delay a change each time that the agent is back.
+    pub fn left_on_call(&mut self, relay: usize, now: Now) {
+        let (earlier, until) = self.calls[relay];
+        let earlier = if now < until { earlier.min(MAX_DOUBLINGS) } else { 0 };
+        let away = if earlier == 0 { Duration::ZERO } else { DISGRACE * (1 << earlier) };
+        self.calls[relay] = (earlier + 1, now + away + RELAPSE);
+        self.relays[relay].disgraced = now + away;
     }
 
     /// Until when, if it is.

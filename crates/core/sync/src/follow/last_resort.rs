@@ -12,7 +12,7 @@ use crate::timing::{JOIN_TIMEOUT, Now};
 const AFTER: Duration = Duration::from_millis(2_100);
 
 /// A timer that comes this late shows a pause.
-const LATE: Duration = Duration::from_millis(100);
+pub(super) const LATE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct LastResort {

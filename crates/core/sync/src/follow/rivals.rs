@@ -20,15 +20,15 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub enum Offer {
     /// A part of a batch, or one from a relay that is stale or does not serve the agent yet.
     Something,
-    /// A batch from a relay that is in touch with the store.
-    Fresh,
+    /// A batch of this revision, from a relay that is in touch with the store.
+    Fresh(Revision),
 }
 
 impl Offer {
     /// What a whole batch is worth.
     pub fn of(batch: &Batch) -> Self {
         let is_fresh = !is_stale(batch.stale_ms) && batch.revision > Revision::ZERO;
-        if is_fresh { Self::Fresh } else { Self::Something }
+        if is_fresh { Self::Fresh(batch.revision) } else { Self::Something }
     }
 }
 
@@ -110,7 +110,9 @@ impl<S> Rivals<S> {
     pub fn take_winner(&mut self, selector: &mut RelaySelector, now: Now) -> Option<S> {
         let is_speaking = selector.is_speaking(now);
         let wins = |rival: &Rival<S>| match rival.offer {
-            Some(Offer::Fresh) => rival.wins_from.0 <= now,
+            Some(Offer::Fresh(revision)) => {
+                rival.wins_from.0 <= now || selector.awaited.is_some_and(|it| it <= revision)
+            }
             Some(Offer::Something) => rival.wins_from.1 <= now && !is_speaking,
             None => false,
         };
@@ -122,7 +124,11 @@ impl<S> Rivals<S> {
 
     /// When a fresh batch that is waiting may win. Anything less is looked at in the selector's rounds.
     pub fn deadline(&self) -> Option<Now> {
-        self.0.iter().filter(|it| it.offer == Some(Offer::Fresh)).map(|it| it.wins_from.0).min()
+        self.0
+            .iter()
+            .filter(|it| matches!(it.offer, Some(Offer::Fresh(_))))
+            .map(|it| it.wins_from.0)
+            .min()
     }
 
     /// Whether any has brought something.

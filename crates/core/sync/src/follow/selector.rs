@@ -8,7 +8,8 @@
 //! them, also those that answer no probe, and the earlier streams stay open as [`Rivals`](super::Rivals).
 //!
 //! A failed relay frees hundreds of agents at once, and their handshakes would take most of a second.
-//! So each keeps idle *standby* streams to the relays that it would choose next.
+//! So each keeps idle *standby* streams to the relays that it would choose next, and a stream that it has
+//! left becomes one again. A move then costs a hello, so it need not be rare.
 
 use std::time::Duration;
 
@@ -17,12 +18,12 @@ use meshgate_wire::stream::RelayProbe;
 
 use super::{
     attempts::Attempts,
-    last_resort::{LastResort, Lateness},
+    last_resort::{LATE, LastResort, Lateness},
     probes::Probes,
     starved::Starved,
 };
 use crate::timing::{
-    CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
+    CALL_GRACE, CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
 };
 
 /// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
@@ -100,12 +101,15 @@ struct Link {
     /// Whether any part of a batch has come on it, and whether a whole one has.
     is_heard: bool,
     is_served: bool,
+    /// This silence has been lengthened by a stall of the agent's own.
+    is_excused: bool,
 }
 
 impl Link {
     fn new(relay: usize, now: Now) -> Self {
         let silent_at = now + PROBE_PAUSE.1;
-        Self { relay, opened: now, silent_at, stale: false, is_heard: false, is_served: false }
+        let (stale, is_heard, is_served, is_excused) = Default::default();
+        Self { relay, opened: now, silent_at, stale, is_heard, is_served, is_excused }
     }
 }
 
@@ -142,6 +146,10 @@ pub struct RelaySelector {
     fresher: Option<(usize, u32)>,
     /// The revision that a call said its relay lacks, during the round that looks into it.
     called: Option<Revision>,
+    /// When the last round's probes left.
+    asked_at: Now,
+    /// The revision for which it has followed a call, until a relay serves it. Whichever stream brings that first wins.
+    pub(super) awaited: Option<Revision>,
     /// When each of the last two calls that it followed stops counting.
     hold_downs: [Now; 2],
     actions: Vec<Action>,
@@ -171,6 +179,8 @@ impl RelaySelector {
             rounds: 0,
             fresher: None,
             called: None,
+            asked_at: Now::ZERO,
+            awaited: None,
             hold_downs: [Now::ZERO; 2],
             actions: Vec::new(),
         };
@@ -190,6 +200,7 @@ impl RelaySelector {
     pub fn heard(&mut self, now: Now) {
         if let Some(link) = &mut self.link {
             (link.silent_at, link.is_heard) = (now + SILENCE, true);
+            link.is_excused = false;
         }
     }
 
@@ -202,7 +213,7 @@ impl RelaySelector {
         }
         (link.stale, link.is_served, self.was_ever_served) = (is_stale(stale_ms), true, true);
         if !link.stale {
-            (self.rounds, self.fresher) = (0, None);
+            (self.rounds, self.fresher, self.awaited) = (0, None, None);
             self.attempts.succeeded(link.relay);
             let age = Duration::from_millis(stale_ms.into());
             self.patient_until = (link.silent_at + PROBE_PAUSE.1).saturating_sub(age);
@@ -263,6 +274,14 @@ impl RelaySelector {
         })
     }
 
+    /// Whether to make a standby of a rival that has been given up. It counts as one from now on, if so.
+    pub fn keeps_standby(&mut self, relay: usize) -> bool {
+        let is_wanted = self.relay() != Some(relay) && self.preferred().any(|it| it == relay);
+        let keeps = is_wanted && !self.standbys.contains(&relay);
+        self.standbys.extend(keeps.then_some(relay));
+        keeps
+    }
+
     /// The standby stream to this relay ended.
     pub fn lost_standby(&mut self, relay: usize, now: Now) {
         self.standbys.retain(|other| *other != relay);
@@ -294,7 +313,7 @@ impl RelaySelector {
     /// The last probe of a round has been sent. On a busy machine that may be long after it was due,
     /// and the relays must not be blamed for that.
     pub fn sent_probes(&mut self, now: Now) {
-        self.decide_at = Some(now + PROBE_WAIT);
+        (self.asked_at, self.decide_at) = (now, Some(now + PROBE_WAIT));
         self.next_round = self.next_round.max(now + PROBE_WAIT + PROBE_PAUSE.0);
         self.open_until = self.next_round;
     }
@@ -322,6 +341,14 @@ impl RelaySelector {
         let is_good_enough = is_ready && is_well(probe) && self.link.is_none();
         if is_good_enough || self.decide_at.is_none() {
             self.decide_at = Some(now);
+        }
+        // Its own relay need not be given longer than twice what a sound one has taken.
+        if is_ready
+            && self.relay() != Some(relay)
+            && self.called.is_some_and(|it| probe.can_serve(it))
+        {
+            let grace = now.saturating_sub(self.asked_at).max(CALL_GRACE);
+            self.decide_at = self.decide_at.min(Some(now + grace));
         }
     }
 
@@ -364,6 +391,7 @@ impl RelaySelector {
     /// The next thing to do, for an agent that holds `revision`. Take the time, then read the sockets,
     /// and then call this: an agent that was itself paused has not been left in silence.
     pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
+        self.excuse_own_stall(now);
         if self.actions.is_empty() && self.deadline() <= now {
             match self.decide_at.take() {
                 Some(due) => {
@@ -376,6 +404,17 @@ impl RelaySelector {
             }
         }
         self.actions.pop()
+    }
+
+    /// If its whole machine has stood still, what the relay sent meanwhile is still on its way.
+    fn excuse_own_stall(&mut self, now: Now) {
+        let late = now.saturating_sub(self.deadline());
+        let is_due = self.actions.is_empty() && late > LATE;
+        if let Some(link) = self.link.as_mut().filter(|it| is_due && it.is_served && !it.is_excused)
+        {
+            let grace = late.min(PROBE_PAUSE.1);
+            (link.silent_at, link.is_excused) = (link.silent_at.max(now + grace), true);
+        }
     }
 
     /// Whether the next hello should list the agent's objects. Only a relay that has just started needs
@@ -415,7 +454,7 @@ impl RelaySelector {
         asked.iter().for_each(|relay| self.probes.asked(*relay));
         let question = self.probes.begin(self.random.next_u64());
         self.actions.extend(asked.into_iter().map(|relay| Action::Ask(relay, question(relay))));
-        self.called = called;
+        (self.called, self.asked_at) = (called, now);
         self.decide_at = Some(now + PROBE_WAIT);
         self.next_round = now + PROBE_WAIT + self.jitter(PROBE_PAUSE);
         self.open_until = self.next_round;
@@ -474,8 +513,10 @@ impl RelaySelector {
         let own = self.link.and_then(|link| self.probes.reply_of(link.relay));
         let is_crowded = self.relay().is_some_and(|own| self.is_starved(own, now))
             && self.first(is_well, now).is_none();
+        // No promise is running out for an agent that has just started, and a race would only lengthen the line.
+        let is_in_line = !self.was_ever_served && own.is_some_and(|own| own.has_line);
         if let Some(link) = self.link.as_mut().filter(|link| !link.is_heard)
-            && (is_crowded || self.lateness.is_short_of_cpu(now))
+            && (is_crowded || is_in_line || self.lateness.is_short_of_cpu(now))
             && now < link.opened + JOIN_TIMEOUT
         {
             // The last resort needs a round that has asked all.
@@ -581,6 +622,10 @@ impl RelaySelector {
         let is_right = own.is_none_or(|own| !own.can_serve(revision) && self.hold_downs[0] <= now);
         let other = self.first(|it| it.can_serve(revision), now).filter(|_| is_right)?;
         self.hold_downs = [self.hold_downs[1], now + HOLD_DOWN];
+        self.attempts.left_on_call(self.relay()?, now);
+        // A starved relay is left even if it is first this once.
+        self.awaited =
+            Some(revision).filter(|_| self.relay().is_none_or(|own| !self.starved.has(own)));
         Some(other)
     }
 

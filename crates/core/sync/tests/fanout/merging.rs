@@ -81,5 +81,21 @@ fn a_storm_of_boots_is_not_left_for_an_edit_to_carry() {
     let mut rig = large_tenant();
     (100..200).for_each(|n| rig.write(TENANT, n, Some(Object::Port(port(n, 2)))));
     rig.pass(220);
-    assert_eq!(progress(&rig).applied, rig.revision);
+    assert_eq!(rig.current(TENANT).len() as u64, HOSTS);
+}
+
+#[test]
+fn a_bystander_confirms_twice_a_second_at_most_however_often_it_is_sent_something() {
+    for are_edits in [false, true] {
+        let mut rig = large_tenant();
+        let before = rig.agents[&BYSTANDER].confirmations;
+        for n in 0..250 {
+            match are_edits {
+                true => add_rule(&mut rig, n),
+                false => rig.write(TENANT, 100 + n, Some(Object::Port(port(100 + n, 2)))),
+            }
+            rig.pass(20);
+        }
+        assert!((5..=10).contains(&(rig.agents[&BYSTANDER].confirmations - before)));
+    }
 }

@@ -25,6 +25,8 @@ pub struct RelayProbe {
     pub is_starved: bool,
     /// No API server hears its reports.
     pub lacks_api: bool,
+    /// Many handshakes wait for it, and it is working them off.
+    pub has_line: bool,
     /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
     /// relay falls behind.
     pub follows: Option<SocketAddr>,
@@ -43,12 +45,13 @@ impl RelayProbe {
 
     /// The datagram.
     pub fn encode(&self) -> Vec<u8> {
+        let flags = [self.has_line, self.lacks_api, self.is_starved];
         [
             &PROBE_MAGIC[..],
             &self.nonce.to_le_bytes(),
             &self.revision.0.to_le_bytes(),
             &self.stale_ms.to_le_bytes(),
-            &[u8::from(self.is_starved) | u8::from(self.lacks_api) << 1],
+            &[flags.into_iter().fold(0, |byte, flag| byte << 1 | u8::from(flag))],
             &self.follows.map_or(vec![0; ADDRESS_BYTES], encode_address),
         ]
         .concat()
@@ -66,6 +69,7 @@ impl RelayProbe {
             stale_ms: u32::from_le_bytes(*stale_ms),
             is_starved: flags & 1 != 0,
             lacks_api: flags & 2 != 0,
+            has_line: flags & 4 != 0,
             follows: Some(decode_address(rest)?).filter(|address| address.port() != 0),
         })
     }
@@ -123,7 +127,7 @@ mod tests {
             assert_eq!(RelayCall::decode(&call.encode()), Some(call));
             assert!(call.encode().len() <= question.encode().len());
         }
-        let reply = RelayProbe { is_starved: true, ..RelayProbe::default() };
+        let reply = RelayProbe { is_starved: true, has_line: true, ..RelayProbe::default() };
         assert_eq!(RelayProbe::decode(&reply.encode()), Some(reply));
     }
 }

@@ -170,6 +170,7 @@ fn what_has_no_schema_never_changes() {
         stale_ms: 6,
         is_starved: true,
         lacks_api: false,
+        has_line: false,
         follows: Some(relay),
     }
     .encode();

@@ -222,6 +222,11 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         "Streams to relays that were opened after the first",
         status.reconnections,
     );
+    counters.counter(
+        "control_handshakes",
+        "Connections to relays that were dialled, those that stand by included",
+        status.handshakes,
+    );
     counters.gauge("healthy", "1 while /healthz answers 200", is_healthy.into());
     counters.gauge("connected", "1 while a relay serves this agent", is_connected.into());
     counters.gauge(
