@@ -36,6 +36,9 @@ struct Args {
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Print a digest of each clean seed's packets and messages, to show that a change of code changes none
+    #[arg(long)]
+    digests: bool,
 }
 
 impl Args {
@@ -111,6 +114,9 @@ fn main() -> ExitCode {
             let mut sweep = sweep.lock();
             match outcome {
                 Ok(summary) => {
+                    if args.digests {
+                        println!("seed {seed}: {:016x}", summary.digest);
+                    }
                     sweep.coverage.merge(&summary.coverage);
                     sweep.clean.push(seed);
                 }
