@@ -50,14 +50,9 @@ impl Clock {
         time
     }
 
-    /// Since when it has run without a restart or a pause.
-    pub fn awake_since(&self) -> Time {
-        self.origin.1
-    }
-
-    /// The caller's time at that instant.
-    pub fn uptime_on_waking(&self) -> Time {
-        Time::ZERO + self.origin.0.into()
+    #[inline]
+    pub fn waking(&self) -> Waking {
+        Waking { at: self.origin.1, uptime: Time::ZERO + self.origin.0.into() }
     }
 
     /// When to wake for something that is `due`, or for the pulse.
@@ -72,5 +67,21 @@ impl Clock {
 
     fn unpaused(&self, now: Duration) -> Time {
         self.origin.1 + now.saturating_sub(self.origin.0).into()
+    }
+}
+
+/// The instant since which a host has run without a restart or a pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Waking {
+    /// By the host's clock.
+    pub at: Time,
+    /// By the machine's.
+    uptime: Time,
+}
+
+impl Waking {
+    /// The machine's clock when the host's shows `now`.
+    pub fn uptime(self, now: Time) -> Time {
+        self.uptime + now.since(self.at)
     }
 }

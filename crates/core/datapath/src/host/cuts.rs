@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{ObjectRef, TenantId, Version};
 
-use super::{balancer, commit::cut_flow, executor::Executor};
+use super::{balancer::Limits, commit::cut_flow, context::Context};
 use crate::{
-    Sink,
     conntrack::{Flow, FlowTable, Found, NatKind, Side},
     ports::Phase,
     slab::Slot,
@@ -52,91 +51,97 @@ impl Cuts {
     }
 }
 
-impl Executor {
+impl Cuts {
     /// Call it after a change to a tenant's config.
-    pub fn review_cuts(&mut self, tenant: TenantId) {
-        let Some(config) = self.config.tenants.get_mut(&tenant) else { return };
+    pub fn review(&mut self, tenant: TenantId, cx: &mut Context) {
+        let Some(config) = cx.config.tenants.get_mut(&tenant) else { return };
         let Some(balancers) = config.balancers.as_mut().filter(|it| it.has_limits()) else {
             return;
         };
         balancers.edited_at.get_or_insert(config.version);
-        for local in self.ports.iter().filter(|it| it.id().tenant == tenant) {
-            if self.flows.balanced_so_far(local.index()) > 0 {
-                self.cuts.members.entry(local.id()).or_insert((0, config.version));
+        for local in cx.ports.iter().filter(|it| it.id().tenant == tenant) {
+            if cx.flows.balanced_so_far(local.index()) > 0 {
+                self.members.entry(local.id()).or_insert((0, config.version));
             }
         }
     }
 
-    pub fn run_cuts(&mut self, sink: &mut dyn Sink) {
-        if let Some((port, progress)) = self.cuts.members.pop_first() {
-            let next = self.cut_refused(port, progress);
-            self.cuts.members.extend(next.map(|it| (port, it)));
-        }
-        if self.flows.has_cut() && self.now >= self.cuts.restore_at {
-            for _ in 0..SLICE {
-                let Some(found) = self.flows.next_cut(self.cuts.restore_from) else {
-                    let gap = if std::mem::take(&mut self.cuts.has_room) {
-                        Millis(1)
-                    } else {
-                        RESTORE_GAP
-                    };
-                    (self.cuts.restore_at, self.cuts.restore_from) = (self.now + gap, 0);
-                    break;
-                };
-                self.cuts.restore_from = found.slot + 1;
-                self.restore(&found, sink);
-            }
+    /// Judges the next slice of a member's flows, if any is waiting.
+    pub fn judge_members(&mut self, cx: &mut Context) {
+        if let Some((port, progress)) = self.members.pop_first() {
+            self.members.extend(cut_refused(port, progress, cx).map(|it| (port, it)));
         }
     }
 
-    /// Returns where to go on.
-    fn cut_refused(
-        &mut self,
-        port: ObjectRef,
-        (first, began): (Slot, Version),
-    ) -> Option<(Slot, Version)> {
-        let local = self.ports.find(port)?;
-        let view = self.view().of_port(local).ok()?;
-        let (balancers, version) = (view.tenant.balancers.as_ref()?, view.tenant.version);
-        if local.judged_at >= view.tenant.revoked().max(balancers.edited_at.unwrap_or(version)) {
-            return None;
-        }
-        let is_refused = |Found { flow, .. }: &Found| {
-            flow.nat == Some(NatKind::Balanced)
-                && flow.validated < version
-                && !flow.proto.is_cut()
-                && !flow.is_expired(view.now)
-                && balancers.may_limit(&flow.original)
-                && view.permits(flow).is_err()
+    /// How many times to call [`restore_next`](Self::restore_next) in this turn, at most.
+    pub fn restores_due(&self, flows: &FlowTable, now: Time) -> usize {
+        if flows.has_cut() && now >= self.restore_at { SLICE } else { 0 }
+    }
+
+    /// Judges one cut flow. Returns whether there was one. The next needs its effects, which may find room.
+    pub fn restore_next(&mut self, limits: &Limits, cx: &mut Context) -> bool {
+        let Some(found) = cx.flows.next_cut(self.restore_from) else {
+            let gap = if std::mem::take(&mut self.has_room) { Millis(1) } else { RESTORE_GAP };
+            (self.restore_at, self.restore_from) = (cx.now + gap, 0);
+            return false;
         };
-        let (index, mut rest) = (local.index(), self.flows.of_from(local.index(), first));
-        let refused =
-            Vec::from_iter(rest.by_ref().take(SLICE).filter(is_refused).map(|it| it.slot));
-        let next = { rest }.next().map(|it| it.slot);
-        refused.into_iter().for_each(|slot| cut_flow(&mut self.flows, slot, Side::Peer, self.now));
-        if next.is_none() {
-            self.ports.get_mut(index)?.judged_at = began;
-        }
-        next.map(|slot| (slot, began)).or((began < version).then_some((0, version)))
+        self.restore_from = found.slot + 1;
+        self.restore(&found, limits, cx);
+        true
     }
 
-    fn restore(&mut self, found @ Found { flow, .. }: &Found, sink: &mut dyn Sink) -> Option<()> {
-        if flow.is_expired(self.now) {
-            self.flows.remove(*found);
+    fn restore(
+        &mut self,
+        found @ Found { flow, .. }: &Found,
+        limits: &Limits,
+        cx: &mut Context,
+    ) -> Option<()> {
+        if flow.is_expired(cx.now) {
+            cx.flows.remove(*found);
             return None;
         }
-        let local = self.ports.get(flow.port_index).filter(|it| it.phase() == Phase::Active)?;
-        let (host, mut effects) = (self.view(), Vec::new());
+        let local = cx.ports.get(flow.port_index).filter(|it| it.phase() == Phase::Active)?;
+        let (host, mut effects) = (cx.view(), Vec::new());
         let view = host.of_port(local).ok().filter(|it| flow.validated < it.tenant.version)?;
         view.permits(flow).ok()?;
         let mut restored =
-            Flow { validated: view.tenant.version, changed: self.now, seen: self.now, ..*flow };
+            Flow { validated: view.tenant.version, changed: cx.now, seen: cx.now, ..*flow };
         restored.proto.set_cut(false);
-        match balancer::check_return(&host, local, flow, &mut effects) {
-            Some(_) => self.cuts.awaits_room = true,
-            None => self.flows.update(found, &restored),
+        match limits.check_return(&host, local, flow, &mut effects) {
+            Some(_) => self.awaits_room = true,
+            None => cx.flows.update(found, &restored),
         }
-        self.apply_side_effects(&mut effects, sink);
+        cx.effects.append(&mut effects);
         Some(())
     }
+}
+
+/// Returns where to go on.
+fn cut_refused(
+    port: ObjectRef,
+    (first, began): (Slot, Version),
+    cx: &mut Context,
+) -> Option<(Slot, Version)> {
+    let local = cx.ports.find(port)?;
+    let view = cx.view().of_port(local).ok()?;
+    let (balancers, version) = (view.tenant.balancers.as_ref()?, view.tenant.version);
+    if local.judged_at >= view.tenant.revoked().max(balancers.edited_at.unwrap_or(version)) {
+        return None;
+    }
+    let is_refused = |Found { flow, .. }: &Found| {
+        flow.nat == Some(NatKind::Balanced)
+            && flow.validated < version
+            && !flow.proto.is_cut()
+            && !flow.is_expired(view.now)
+            && balancers.may_limit(&flow.original)
+            && view.permits(flow).is_err()
+    };
+    let (index, mut rest) = (local.index(), cx.flows.of_from(local.index(), first));
+    let refused = Vec::from_iter(rest.by_ref().take(SLICE).filter(is_refused).map(|it| it.slot));
+    let next = { rest }.next().map(|it| it.slot);
+    refused.into_iter().for_each(|slot| cut_flow(&mut cx.flows, slot, Side::Peer, cx.now));
+    if next.is_none() {
+        cx.ports.get_mut(index)?.judged_at = began;
+    }
+    next.map(|slot| (slot, began)).or((began < version).then_some((0, version)))
 }

@@ -8,6 +8,7 @@ use meshgate_wire::{packet::FlowKey, tunnel::Header};
 
 use super::{
     queue::Wait,
+    stage::StageView,
     verdict::{SideEffect, Verdict},
     view::HostView,
 };
@@ -21,7 +22,7 @@ use crate::{
 /// For a new translated flow of datagrams. Returns a verdict if it may not open yet.
 #[cold]
 pub fn check(
-    host: &HostView,
+    host: &StageView,
     local: &LocalPort,
     flow: &Flow,
     effects: &mut Vec<SideEffect>,

@@ -12,9 +12,10 @@ use meshgate_wire::{
 };
 
 use super::{
-    balancer, neighbours,
+    neighbours,
     queue::Wait,
     renewal, sightings,
+    stage::StageView,
     verdict::{SideEffect, Verdict},
     view::{Frame, HostView},
 };
@@ -66,7 +67,7 @@ pub fn before(
     }
     // A frame that has been held has been judged, and how long it had waited by then is forgotten.
     let queued = if came == host.now { came.saturating_sub(waited) } else { Time::ZERO };
-    if local.attachment().awaits(local.table(), queued, host.awake_since) {
+    if local.attachment().awaits(local.table(), queued, host.waking.at) {
         effects.push(SideEffect::Port(local.index(), Event::GuestSpoke));
     } else if has_arrived {
         effects.push(SideEffect::Port(local.index(), Event::Reconcile));
@@ -98,7 +99,7 @@ fn is_from_other_mac_of(port: &Port, link: Ethernet, frame: &Frame) -> bool {
 /// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.
 #[inline(always)]
 pub fn after(
-    host: &HostView,
+    host: &StageView,
     local: &LocalPort,
     (source, packet): (Source, &Ip<&[u8]>),
     decision: &Result<Plan, Rejection>,
@@ -126,7 +127,7 @@ pub fn after(
             if local.expects_flows(host.now) {
                 return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoMember));
             }
-            if let Some(wait) = balancer::check_pick(host, local, flow, effects) {
+            if let Some(wait) = host.balancer.claims.check_pick(host, local, flow, effects) {
                 return Some(wait);
             }
             new
@@ -153,12 +154,12 @@ pub fn after(
     };
     let flow = ct_state.flow()?;
     if flow.proto.is_cut()
-        && let Some(verdict) = balancer::check_return(host, local, flow, effects)
+        && let Some(verdict) = host.balancer.limits.check_return(host, local, flow, effects)
     {
         return Some(verdict);
     }
     if flow.is_balanced_datagram()
-        && let Some(wait) = balancer::check_claim(host, local, ct_state, effects)
+        && let Some(wait) = host.balancer.claims.check(host, local, ct_state, effects)
     {
         return Some(wait);
     }

@@ -10,8 +10,8 @@ use meshgate_wire::{
 use super::{
     executor::Executor,
     queue::Wait,
+    stage::StageView,
     verdict::{SideEffect, Verdict},
-    view::HostView,
 };
 use crate::{
     DropReason, Sink,
@@ -26,7 +26,7 @@ use crate::{
 /// for the answer.
 #[inline]
 pub fn request(
-    host: &HostView,
+    host: &StageView,
     (header, life): (&Header, Life),
     ct_state: &CtState,
     transport: impl FnOnce() -> Transport,
@@ -36,7 +36,7 @@ pub fn request(
         CtState::New(flow) if flow.nat == Some(NatKind::Forward) => (flow, Renewal::Due),
         CtState::Established(Found { flow, .. }) if flow.is_translated_datagram() => {
             let proto = flow.proto_after(Side::Peer, transport(), host.now);
-            (Flow { proto, ..flow }, flow.renewal(proto, host.awake_since, host.now))
+            (Flow { proto, ..flow }, flow.renewal(proto, host.waking.at, host.now))
         }
         _ => return None,
     };

@@ -87,12 +87,12 @@ pub fn shown_by(host: &HostView, local: &LocalPort, came: Time) -> Option<Genera
 pub fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Time)> {
     local.config.as_ref()?.prepared?;
     let Phase::Away(since) = local.phase() else {
-        return Some((may_have_been_frozen(host, local)?, host.awake_since + BACK_TIME));
+        return Some((may_have_been_frozen(host, local)?, host.waking.at + BACK_TIME));
     };
     let switchover = host.switchover(local)?;
     let pending = switchover.pending().filter(|_| switchover.incoming().is_none())?.generation;
     let is_frozen = local.ownership().frozen_for().is_some_and(|to| to.generation == pending);
-    is_frozen.then_some((pending, since.max(host.awake_since) + BACK_TIME))
+    is_frozen.then_some((pending, since.max(host.waking.at) + BACK_TIME))
 }
 
 /// The generation that a rollback would give this host, if it cannot remember whether the prepared move has

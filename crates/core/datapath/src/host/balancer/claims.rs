@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
 
-use super::{Event, returns::Returns};
+use super::{Event, Monitors, returns::Returns};
 use crate::{
-    DropReason, Sink,
+    DropReason,
     balancer::{
         ASK_GAP, Allowance, Claim, Claiming, Evidence, Facts, Held, Holding, LEASE, Notes, Outcome,
         Searches, Seek,
@@ -15,7 +15,7 @@ use crate::{
     conntrack::{Flow, Found},
     host::{
         commit::FlowUpdate,
-        executor::Executor,
+        context::Context,
         queue::Wait,
         verdict::{SideEffect, Verdict},
         view::HostView,
@@ -96,59 +96,12 @@ pub(super) fn wait_for(tuple: &FlowKey) -> Wait {
     Wait::Claim(tuple.source_port)
 }
 
-/// Holds a packet of a member's flow of datagrams while that has no lease.
-#[inline(never)]
-pub fn check(
-    host: &HostView,
-    local: &LocalPort,
-    ct_state: &CtState,
-    effects: &mut Vec<SideEffect>,
-) -> Option<Verdict> {
-    let (CtState::New(flow) | CtState::Established(Found { flow, .. })) = ct_state else {
-        return None;
-    };
-    let (port, member) = (local.id(), host.of_port(local).ok()?.member_of(flow)?.1);
-    let key = (port.tenant, flow.original, member);
-    let (attempt, age) = (host.claims.attempts.get(&key), host.age_of_lease(local, member, flow));
-    let claim = || Event::Afterwards(Event::Claim(port, Box::new((key, flow.peer))).into());
-    if let Some(age) = age {
-        if age >= RENEW_AFTER && attempt.is_none() {
-            effects.push(SideEffect::Balancer(claim()));
-        }
-        return None;
-    }
-    let has_won = |it: &Attempt| {
-        it.outcome == Some(Outcome::Won) && it.client == flow.peer && host.uptime() < it.ends_at
-    };
-    if matches!(ct_state, CtState::New(_))
-        && let Some(won) = attempt.filter(|it| has_won(it))
-    {
-        // A lost flow must not come back from another port.
-        let is_spare = flow.reply.destination != flow.original.source
-            && SPARE_BALANCER_PORTS.contains(&flow.reply.destination_port);
-        let may_be_lost = is_spare && !won.claim.is_first(&host.witnesses_of(flow.peer));
-        return may_be_lost.then(|| DropReason::Unconfirmed.into());
-    }
-    effects.push(SideEffect::Balancer(claim()));
-    Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
-}
-
 impl HostView<'_> {
     fn witnesses_of(&self, client: Id) -> Vec<HostId> {
         match client == End::OUTSIDE.port {
             true => self.config.fleet.gateways.keys().copied().collect(),
             false => vec![CLIENTS_HOST],
         }
-    }
-
-    /// `None` if it has ended, or is from before the member's last return or its arrival here.
-    fn age_of_lease(&self, local: &LocalPort, member: Id, flow: &Flow) -> Option<Millis> {
-        let age = flow.age_of_lease(self.uptime())?;
-        let returned = self.claims.returns.of(ObjectRef { id: member, ..local.id() });
-        let is_valid = age < LEASE
-            && age <= self.now.since(local.stay_began())
-            && returned.is_none_or(|it| age <= self.uptime().since(it.at));
-        is_valid.then_some(age)
     }
 
     /// How long ago a flow's last lease began. If it has had none, its last packet counts.
@@ -170,23 +123,71 @@ impl HostView<'_> {
     }
 }
 
-impl Executor {
-    /// Call it when a packet has begun to wait for a claim, or has changed its flow.
-    #[inline(always)]
-    pub fn begin_awaited(&mut self, sink: &mut dyn Sink) {
-        if let Some(event) = self.claims.next.take() {
-            self.balancer_event(event, sink);
+impl Claims {
+    /// Holds a packet of a member's flow of datagrams while that has no lease.
+    #[inline(never)]
+    pub fn check(
+        &self,
+        host: &HostView,
+        local: &LocalPort,
+        ct_state: &CtState,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        let (CtState::New(flow) | CtState::Established(Found { flow, .. })) = ct_state else {
+            return None;
+        };
+        let (port, member) = (local.id(), host.of_port(local).ok()?.member_of(flow)?.1);
+        let key = (port.tenant, flow.original, member);
+        let (attempt, age) =
+            (self.attempts.get(&key), self.age_of_lease(host, local, member, flow));
+        let claim = || Event::Afterwards(Event::Claim(port, Box::new((key, flow.peer))).into());
+        if let Some(age) = age {
+            if age >= RENEW_AFTER && attempt.is_none() {
+                effects.push(SideEffect::Balancer(claim()));
+            }
+            return None;
         }
+        let has_won = |it: &Attempt| {
+            it.outcome == Some(Outcome::Won) && it.client == flow.peer && host.uptime() < it.ends_at
+        };
+        if matches!(ct_state, CtState::New(_))
+            && let Some(won) = attempt.filter(|it| has_won(it))
+        {
+            // A lost flow must not come back from another port.
+            let is_spare = flow.reply.destination != flow.original.source
+                && SPARE_BALANCER_PORTS.contains(&flow.reply.destination_port);
+            let may_be_lost = is_spare && !won.claim.is_first(&host.witnesses_of(flow.peer));
+            return may_be_lost.then(|| DropReason::Unconfirmed.into());
+        }
+        effects.push(SideEffect::Balancer(claim()));
+        Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
+    }
+
+    /// `None` if it has ended, or is from before the member's last return or its arrival here.
+    fn age_of_lease(
+        &self,
+        host: &HostView,
+        local: &LocalPort,
+        member: Id,
+        flow: &Flow,
+    ) -> Option<Millis> {
+        let age = flow.age_of_lease(host.uptime())?;
+        let returned = self.returns.of(ObjectRef { id: member, ..local.id() });
+        let is_valid = age < LEASE
+            && age <= host.now.since(local.stay_began())
+            && returned.is_none_or(|it| age <= host.uptime().since(it.at));
+        is_valid.then_some(age)
     }
 
     pub(super) fn begin_claim(
         &mut self,
         port: ObjectRef,
         (key @ (tenant, _, member), client): (Key, Id),
-        sink: &mut dyn Sink,
+        monitors: &mut Monitors,
+        cx: &mut Context,
     ) -> Option<()> {
-        let (host, now) = (self.view(), self.uptime(self.now));
-        if self.claims.attempts.get(&key).is_some_and(|it| it.bars_next(now)) {
+        let (host, now) = (cx.view(), cx.uptime());
+        if self.attempts.get(&key).is_some_and(|it| it.bars_next(now)) {
             return None;
         }
         let (local, pool) =
@@ -194,9 +195,9 @@ impl Executor {
         let flow = host.held_flow(port, key, client).map(|it| it.flow);
         let holding = flow.map(|flow| {
             let leased_at = now.saturating_sub(host.age_of_hold(&flow));
-            let returned = self.claims.returns.of(ObjectRef { tenant, id: member });
+            let returned = self.returns.of(ObjectRef { tenant, id: member });
             let was_up = returned.is_none_or(|it| it.version <= flow.validated);
-            let sure_until = match host.age_of_lease(local, member, &flow) {
+            let sure_until = match self.age_of_lease(&host, local, member, &flow) {
                 _ if was_up && pool.monitor().is_none() => Time::NEVER,
                 Some(_) => leased_at + LEASE,
                 None => Time::ZERO,
@@ -204,29 +205,26 @@ impl Executor {
             Holding { leased_at, sure_until, was_up }
         });
         let claim = Claim::new(member, holding, now);
-        let (nonce, stamp) = (self.nonces.draw(), flow.map(|it| it.lease_stamp()));
+        let (nonce, stamp) = (cx.nonces.draw(), flow.map(|it| it.lease_stamp()));
         let ends_at = now + CLAIM_TIME;
         let attempt = Attempt { claim, port, client, nonce, stamp, outcome: None, ends_at };
-        self.claims.attempts.insert(key, attempt);
-        self.claims.due = self.claims.due.min(self.now + ASK_GAP);
-        self.advance_claim(key, sink)
+        self.attempts.insert(key, attempt);
+        self.due = self.due.min(cx.now + ASK_GAP);
+        self.advance_claim(key, monitors, cx)
     }
 
     /// Repeats the questions that have had no answer.
-    pub fn run_claims(&mut self, sink: &mut dyn Sink) {
-        if self.now < self.claims.due {
-            return;
+    pub fn run(&mut self, monitors: &mut Monitors, cx: &mut Context) {
+        let now = cx.uptime();
+        self.attempts.retain(|_, it| now < it.ends_at);
+        self.searches.expire(now);
+        let is_idle = self.attempts.is_empty() && self.searches.is_empty();
+        self.due = if is_idle { Time::NEVER } else { cx.now + ASK_GAP / 2 };
+        for key in Vec::from_iter(self.attempts.keys().copied()) {
+            self.advance_claim(key, monitors, cx);
         }
-        let now = self.uptime(self.now);
-        self.claims.attempts.retain(|_, it| now < it.ends_at);
-        self.claims.searches.expire(now);
-        let is_idle = self.claims.attempts.is_empty() && self.claims.searches.is_empty();
-        self.claims.due = if is_idle { Time::NEVER } else { self.now + ASK_GAP / 2 };
-        for key in Vec::from_iter(self.claims.attempts.keys().copied()) {
-            self.advance_claim(key, sink);
-        }
-        for key in self.claims.searches.all_open() {
-            self.advance_search(key, sink);
+        for key in self.searches.all_open() {
+            self.advance_search(key, monitors, cx);
         }
     }
 
@@ -235,18 +233,18 @@ impl Executor {
         &mut self,
         (from, (tenant, tuple, member)): (HostId, Key),
         (has_it, evidence): (bool, Option<&Evidence>),
-        sink: &mut dyn Sink,
+        monitors: &mut Monitors,
+        cx: &mut Context,
     ) {
-        let (now, gateways) = (self.uptime(self.now), &self.config.fleet.gateways);
+        let (now, gateways) = (cx.uptime(), &cx.config.fleet.gateways);
         let mut said =
             evidence.cloned().unwrap_or(Evidence { is_whole: true, ..Default::default() });
         let is_gateway = gateways.contains_key(&from);
         said.is_whole &= !is_gateway || said.gateways == digest_of(gateways.keys());
-        self.claims.silent.remove(&from);
-        let version = self.config.tenant(tenant).map_or(Version::ZERO, |it| it.version);
+        self.silent.remove(&from);
+        let version = cx.config.tenant(tenant).map_or(Version::ZERO, |it| it.version);
         let mut heard = Vec::new();
-        let all =
-            self.claims.attempts.range_mut((tenant, tuple, Id(0))..=(tenant, tuple, Id(u64::MAX)));
+        let all = self.attempts.range_mut((tenant, tuple, Id(0))..=(tenant, tuple, Id(u64::MAX)));
         for (&key, it) in all.filter(|it| evidence.is_none_or(|said| said.nonce == it.1.nonce)) {
             match (key.2 == member, it.client == End::OUTSIDE.port, is_gateway) {
                 (true, true, true) => it.claim.hear_witness(from, &said, now),
@@ -255,7 +253,7 @@ impl Executor {
                 _ => continue,
             }
             // Only now: a member that said no before any witness had noted this claim could forget it, and claim unseen.
-            it.claim.hear_notes(&self.claims.notes.read(tenant, (it.client, tuple), now), now);
+            it.claim.hear_notes(&self.notes.read(tenant, (it.client, tuple), now), now);
             let is_earlier = |held: &Held| now.saturating_sub(held.age) < it.claim.began;
             let outdated =
                 said.held.filter(is_earlier).filter(|_| it.outcome == Some(Outcome::Won));
@@ -263,21 +261,26 @@ impl Executor {
         }
         for (key, outdated) in heard {
             match outdated {
-                Some(held) => self.ask_rival(key, member, Some(held.stamp), sink),
-                None => self.advance_claim(key, sink),
+                Some(held) => self.ask_rival(key, member, Some(held.stamp), monitors, cx),
+                None => self.advance_claim(key, monitors, cx),
             };
         }
     }
 
-    fn advance_claim(&mut self, key @ (tenant, _, member): Key, sink: &mut dyn Sink) -> Option<()> {
+    fn advance_claim(
+        &mut self,
+        key @ (tenant, _, member): Key,
+        monitors: &mut Monitors,
+        cx: &mut Context,
+    ) -> Option<()> {
         let &Attempt { port, client, .. } =
-            self.claims.attempts.get(&key).filter(|it| it.outcome.is_none())?;
-        let (witnesses, now) = (self.view().witnesses_of(client), self.uptime(self.now));
-        let Claims { attempts, silent, allowance, .. } = &mut self.claims;
-        let (config, hosts) = (self.config.tenant(tenant)?, &self.config.hosts);
+            self.attempts.get(&key).filter(|it| it.outcome.is_none())?;
+        let (witnesses, now) = (cx.view().witnesses_of(client), cx.uptime());
+        let Claims { attempts, silent, allowance, .. } = &mut *self;
+        let (config, hosts) = (cx.config.tenant(tenant)?, &cx.config.hosts);
         let balancers = config.balancers.as_ref()?;
         let pool = balancers.pool(balancers.member(member)?.pool)?;
-        let is_enrolled = |it: Binding| !self.output.endpoint.keys.is_retired(it.host.id);
+        let is_enrolled = |it: Binding| !cx.keys.is_retired(it.host.id);
         let has_host =
             &|id| config.ports.get(id).is_none_or(|it| it.binding(hosts).is_some_and(is_enrolled));
         let claim = &mut attempts.get_mut(&key).filter(|it| now < it.ends_at)?.claim;
@@ -288,17 +291,17 @@ impl Executor {
             silent.extend(witnesses.iter().filter(|&&it| !claim.has_heard(it)));
         }
         if let Some(outcome) = steps.outcome {
-            return self.end_claim(key, outcome, sink);
+            return self.end_claim(key, outcome, monitors, cx);
         }
         if let Some(version) = steps.wanted {
-            self.output.want(tenant, Wanted::Version(version), self.now, sink);
+            cx.effects.push(SideEffect::Want(tenant, Wanted::Version(version)));
         }
         for witness in steps.witnesses {
-            let question = self.question(key, member, steps.suspects.clone(), None)?;
-            self.tell_witness(witness, (port, client), question, sink);
+            let question = self.question(key, member, steps.suspects.clone(), None, cx)?;
+            self.tell_witness(witness, (port, client), question, monitors, cx);
         }
         for (rival, evicts) in steps.rivals {
-            self.ask_rival(key, rival, evicts, sink);
+            self.ask_rival(key, rival, evicts, monitors, cx);
         }
         Some(())
     }
@@ -310,9 +313,10 @@ impl Executor {
         asked: Id,
         suspects: Vec<Id>,
         evicts: Option<u32>,
+        cx: &Context,
     ) -> Option<Message> {
-        let &Attempt { client, nonce, stamp, outcome, .. } = self.claims.attempts.get(&key)?;
-        let (asker, version) = (self.config.fleet.me?, self.config.tenant(tenant)?.version);
+        let &Attempt { client, nonce, stamp, outcome, .. } = self.attempts.get(&key)?;
+        let (asker, version) = (cx.config.fleet.me?, cx.config.tenant(tenant)?.version);
         let is_new = stamp.is_none() && outcome != Some(Outcome::Won);
         let claim = Some(Claiming { member, nonce, is_new, suspects, evicts, version });
         Some(Message::Seek(Box::new(Seek {
@@ -326,11 +330,12 @@ impl Executor {
         key @ (tenant, _, member): Key,
         rival: Id,
         evicts: Option<u32>,
-        sink: &mut dyn Sink,
+        monitors: &mut Monitors,
+        cx: &mut Context,
     ) -> Option<()> {
-        let id = self.view().pool_of(ObjectRef { tenant, id: member })?.1.member(rival)?.port?;
-        let question = self.question(key, rival, Vec::new(), evicts)?;
-        self.tell_host_of(ObjectRef { tenant, id }, question, sink);
+        let id = cx.view().pool_of(ObjectRef { tenant, id: member })?.1.member(rival)?.port?;
+        let question = self.question(key, rival, Vec::new(), evicts, cx)?;
+        self.tell_host_of(ObjectRef { tenant, id }, question, monitors, cx);
         Some(())
     }
 
@@ -339,87 +344,90 @@ impl Executor {
         id: HostId,
         (port, client): (ObjectRef, Id),
         message: Message,
-        sink: &mut dyn Sink,
+        monitors: &mut Monitors,
+        cx: &mut Context,
     ) {
-        match self.config.fleet.gateways.get(&id) {
-            Some(&tunnel) => self.output.state_message(
-                &self.config,
-                HostRef { id, tunnel },
-                port,
-                &message,
-                sink,
-            ),
-            None => self.tell_host_of(ObjectRef { id: client, ..port }, message, sink),
+        match cx.config.fleet.gateways.get(&id) {
+            Some(&tunnel) => {
+                cx.effects.push(SideEffect::Send(HostRef { id, tunnel }, port, message))
+            }
+            None => self.tell_host_of(ObjectRef { id: client, ..port }, message, monitors, cx),
         }
     }
 
-    fn end_claim(&mut self, key: Key, outcome: Outcome, sink: &mut dyn Sink) -> Option<()> {
-        let mut attempt = self.claims.attempts.remove(&key)?;
+    fn end_claim(
+        &mut self,
+        key: Key,
+        outcome: Outcome,
+        monitors: &mut Monitors,
+        cx: &mut Context,
+    ) -> Option<()> {
+        let mut attempt = self.attempts.remove(&key)?;
         let Attempt { port, client, stamp, .. } = attempt;
         let holder = match outcome {
             Outcome::Won => attempt.claim.was_contested().then_some(key.2),
             Outcome::LostTo(holder) => {
-                attempt.ends_at = self.uptime(self.now) + LOSS_TIME;
+                attempt.ends_at = cx.uptime() + LOSS_TIME;
                 Some(holder)
             }
         };
         if outcome == Outcome::Won {
-            self.queues.retry_key(wait_for(&key.1), port);
-            self.ports.find(port).filter(|it| it.phase() == Phase::Active)?;
-            let held = self.view().held_flow(port, key, client);
+            cx.effects.push(SideEffect::RetryFor(wait_for(&key.1), port));
+            cx.ports.find(port).filter(|it| it.phase() == Phase::Active)?;
+            let held = cx.view().held_flow(port, key, client);
             if held.map(|it| it.flow.lease_stamp()) != stamp {
                 return None;
             }
-            held.into_iter().for_each(|it| self.lease(&it, attempt.claim.began));
+            held.into_iter().for_each(|it| lease(&it, attempt.claim.began, cx));
         }
         let formers = Vec::from_iter(attempt.claim.formers().filter(|_| outcome == Outcome::Won));
         // It would otherwise keep the flow from a winner that has lost its table.
-        let returned = self.claims.returns.of(ObjectRef { id: key.2, ..port });
+        let returned = self.returns.of(ObjectRef { id: key.2, ..port });
         let was_away = attempt.claim.holding.is_some_and(|it| !it.was_up)
             && returned.is_some_and(|it| it.is_sure);
         if outcome != Outcome::Won && was_away {
-            let held = self
+            let held = cx
                 .view()
                 .held_flow(port, key, client)
                 .filter(|it| Some(it.flow.lease_stamp()) == stamp);
-            held.into_iter().for_each(|it| self.flows.give_up(it, self.now));
+            held.into_iter().for_each(|it| cx.flows.give_up(it, cx.now));
         }
-        self.claims.attempts.insert(key, Attempt { outcome: Some(outcome), ..attempt });
-        formers.into_iter().for_each(|it| _ = self.ask_rival(key, it, None, sink));
+        self.attempts.insert(key, Attempt { outcome: Some(outcome), ..attempt });
+        formers.into_iter().for_each(|it| _ = self.ask_rival(key, it, None, monitors, cx));
         let hint = Message::Carries { member: holder?, connection: key.1.into(), is_new: true };
-        for witness in self.view().witnesses_of(client) {
-            self.tell_witness(witness, (port, client), hint.clone(), sink);
+        for witness in cx.view().witnesses_of(client) {
+            self.tell_witness(witness, (port, client), hint.clone(), monitors, cx);
         }
         Some(())
     }
 
     /// Gives up a claim for another member's. That is a loss: if it began anew, the two could end each other's for ever.
-    pub(super) fn withdraw_claim(&mut self, key: Key, rival: Id) {
-        let ends_at = self.uptime(self.now) + LOSS_TIME;
-        if let Some(it) = self.claims.attempts.get_mut(&key) {
+    pub(super) fn withdraw_claim(&mut self, key: Key, rival: Id, cx: &Context) {
+        let ends_at = cx.uptime() + LOSS_TIME;
+        if let Some(it) = self.attempts.get_mut(&key) {
             (it.outcome, it.ends_at) = (Some(Outcome::LostTo(rival)), ends_at);
         }
     }
 
-    fn lease(&mut self, found: &Found, began: Time) {
-        // A migration copies again only what has changed.
-        let flow = Flow { changed: self.now, seen: self.now, ..found.flow };
-        self.flows.update(found, &flow.leased_at(began));
-    }
-
     /// Gives a flow that a datagram has just opened the lease of its claim.
     #[inline(never)]
-    pub fn lease_new(&mut self, update: &FlowUpdate, flow: &Flow) -> Option<()> {
-        let host = self.view();
+    pub fn lease_new(&mut self, update: &FlowUpdate, flow: &Flow, cx: &mut Context) -> Option<()> {
+        let host = cx.view();
         let (_, member) = host.of_port(host.ports.get(update.port_index)?).ok()?.member_of(flow)?;
         let key = (update.port.tenant, flow.original, member);
         let found = host.held_flow(update.port, key, flow.peer)?;
-        let claim = &self.claims.attempts.get(&key)?.claim;
+        let claim = &self.attempts.get(&key)?.claim;
         let began = claim.began;
         if claim.formers().next().is_none() {
-            self.claims.attempts.remove(&key);
+            self.attempts.remove(&key);
         }
-        self.lease(&found, began);
+        lease(&found, began, cx);
         Some(())
     }
+}
+
+fn lease(found: &Found, began: Time, cx: &mut Context) {
+    // A migration copies again only what has changed.
+    let flow = Flow { changed: cx.now, seen: cx.now, ..found.flow };
+    cx.flows.update(found, &flow.leased_at(began));
 }

@@ -13,14 +13,19 @@ use std::{
 use meshgate_model::{Generation, HostRef, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
 use super::{
-    Event, bounds::Bounds, left_behind::LeftBehind, restores::Restores, saved_bounds::SavedBounds,
+    Event,
+    bounds::Bounds,
+    left_behind::LeftBehind,
+    restores::{Restores, cut_uncounted},
+    retry_at,
+    saved_bounds::SavedBounds,
 };
 use crate::{
-    DropReason, Host, PersistentMemory, Sink,
+    DropReason, PersistentMemory,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
     conntrack::{Flow, NatKind},
     host::{
-        executor::Executor,
+        context::Context,
         queue::Wait,
         verdict::{SideEffect, Verdict},
         view::HostView,
@@ -41,6 +46,9 @@ const MAX_UNKNOWN: usize = 32;
 
 /// So many of a tenant's members make their first count at a time.
 const FIRST_COUNTS: usize = 64;
+
+/// Entries of listeners and members that have left this host are kept until there are at least so many in all.
+const MIN_KEPT: usize = 4_096;
 
 /// A listener, and a member of its pool on this host.
 pub type Holder = (ObjectRef, Id);
@@ -101,6 +109,8 @@ pub struct Limits {
     counting: BTreeSet<Holder>,
     saved: SavedBounds,
     pub(super) restores: Restores,
+    /// How many entries the last pruning has left.
+    kept: usize,
 }
 
 impl Limits {
@@ -149,24 +159,31 @@ impl Limits {
         self.saved.end_series(holder, Version(version.0.saturating_sub(1)));
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.shares.len() + self.budgets.len()
-    }
-
-    pub(super) fn retain(&mut self, is_here: impl Fn(Holder) -> bool) {
-        self.shares.retain(|&holder, _| is_here(holder));
-        self.budgets.clear();
-    }
-}
-
-impl HostView<'_> {
     /// A member's open connections, with as many as may still come from its last host.
-    fn connections_of(&self, holder @ (listener, member): Holder, service: Service) -> u32 {
-        let share = self.listeners.limits.shares.get(&holder).zip(self.holder(holder));
+    fn connections_of(
+        &self,
+        host: &HostView,
+        holder @ (listener, member): Holder,
+        service: Service,
+    ) -> u32 {
+        let share = self.shares.get(&holder).zip(host.holder(holder));
         let awaited = share
             .filter(|(share, (_, local))| share.generation == local.ownership().holds)
             .map(|(share, (_, local))| share.left_behind.count(local, limit_of(service)));
-        self.open_connections(listener.tenant, service, member).saturating_add(awaited.unwrap_or(0))
+        host.open_connections(listener.tenant, service, member).saturating_add(awaited.unwrap_or(0))
+    }
+
+    /// Drops the entries of listeners and members that have left this host, once there are many.
+    pub fn prune(&mut self, host: &HostView) {
+        if self.shares.len() + self.budgets.len() >= MIN_KEPT.max(2 * self.kept) {
+            self.shares.retain(|&holder, _| host.holder(holder).is_some());
+            self.budgets.clear();
+            self.kept = self.shares.len();
+        }
+    }
+
+    pub fn save_in(&mut self, words: PersistentMemory) {
+        self.saved = SavedBounds(Some(words));
     }
 }
 
@@ -213,67 +230,61 @@ fn limit_of(service: Service) -> u32 {
     service.listener.connection_limit.unwrap_or_default()
 }
 
-/// The verdict on a new connection for a member on `port`, unless it may be opened. It first `came` at that time.
-pub fn check(
-    host: &HostView,
-    (port, service, member): (ObjectRef, Service, Id),
-    came: Time,
-    effects: &mut Vec<SideEffect>,
-) -> Option<Verdict> {
-    service.listener.connection_limit?;
-    let holder = (ObjectRef { id: service.listener_id, ..port }, member);
-    let generation = host.ports.find(port)?.ownership().holds;
-    let share = host.listeners.limits.shares.get(&holder).filter(|it| it.generation == generation);
-    let (has_room, is_due) = share.map_or((false, true), |it| {
-        let is_due = it.count.is_some() || it.recount_at.is_some_and(|at| at <= host.now);
-        (host.connections_of(holder, service) < it.allowed, is_due)
-    });
-    if !has_room && share.is_some_and(|it| Some(came) <= it.full_at) {
-        effects.push(SideEffect::Balancer(Event::Refused(holder.0)));
-        return Some(DropReason::ConnectionLimit.into());
+impl Limits {
+    /// The verdict on a new connection for a member on `port`, unless it may be opened. It first `came` at that time.
+    pub fn check(
+        &self,
+        host: &HostView,
+        (port, service, member): (ObjectRef, Service, Id),
+        came: Time,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        service.listener.connection_limit?;
+        let holder = (ObjectRef { id: service.listener_id, ..port }, member);
+        let generation = host.ports.find(port)?.ownership().holds;
+        let share = self.shares.get(&holder).filter(|it| it.generation == generation);
+        let (has_room, is_due) = share.map_or((false, true), |it| {
+            let is_due = it.count.is_some() || it.recount_at.is_some_and(|at| at <= host.now);
+            (self.connections_of(host, holder, service) < it.allowed, is_due)
+        });
+        if !has_room && share.is_some_and(|it| Some(came) <= it.full_at) {
+            effects.push(SideEffect::RefusedByLimit(holder.0));
+            return Some(DropReason::ConnectionLimit.into());
+        }
+        if !has_room || is_due {
+            effects.push(SideEffect::Balancer(Event::Count(holder)));
+        }
+        let wait = Verdict::Defer(Wait::Member(port.tenant), port, DropReason::ConnectionLimit);
+        (!has_room).then_some(wait)
     }
-    if !has_room || is_due {
-        effects.push(SideEffect::Balancer(Event::Count(holder)));
+
+    /// The same for any flow that was cut, and so has not counted.
+    #[cold]
+    pub fn check_return(
+        &self,
+        host: &HostView,
+        local: &LocalPort,
+        flow: &Flow,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        let view = host.of_port(local).ok().filter(|_| flow.nat == Some(NatKind::Balanced))?;
+        let (service, member) = view.member_of(flow)?;
+        self.check(host, (local.id(), service, member), host.now, effects)
     }
-    let wait = Verdict::Defer(Wait::Member(port.tenant), port, DropReason::ConnectionLimit);
-    (!has_room).then_some(wait)
-}
 
-/// The same for any flow that was cut, and so has not counted.
-#[cold]
-pub fn check_return(
-    host: &HostView,
-    local: &LocalPort,
-    flow: &Flow,
-    effects: &mut Vec<SideEffect>,
-) -> Option<Verdict> {
-    let view = host.of_port(local).ok().filter(|_| flow.nat == Some(NatKind::Balanced))?;
-    let (service, member) = view.member_of(flow)?;
-    check(host, (local.id(), service, member), host.now, effects)
-}
-
-impl Host {
-    /// Lends it [`BOUNDS_BYTES`](crate::BOUNDS_BYTES) of memory that outlives the process, and is all zeroes after a reboot.
-    #[must_use]
-    pub fn with_bounds(mut self, words: PersistentMemory) -> Self {
-        self.executor.listeners.limits.saved = SavedBounds(Some(words));
-        self
-    }
-}
-
-impl Executor {
     /// Follows an object that an update has written: a listener, a member or a member's port.
     pub(super) fn update_limits(
         &mut self,
         written @ ObjectRef { tenant, id }: ObjectRef,
+        cx: &mut Context,
     ) -> Option<()> {
-        self.listeners.limits.forget(written);
-        let config = self.config.tenant(tenant)?;
+        self.forget(written);
+        let config = cx.config.tenant(tenant)?;
         let balancers = config.balancers.as_ref().filter(|it| it.has_limits())?;
         let (limits, has_limit) =
-            (&mut self.listeners.limits, |it: &Service| it.listener.connection_limit.is_some());
+            (&mut *self, |it: &Service| it.listener.connection_limit.is_some());
         if let Some(service) = balancers.listener(id).filter(has_limit) {
-            for local in self.ports.iter().filter(|it| it.id().tenant == tenant) {
+            for local in cx.ports.iter().filter(|it| it.id().tenant == tenant) {
                 for holder in
                     balancers.members_on(local.id().id, service.pool_id).map(|it| (written, it))
                 {
@@ -295,7 +306,7 @@ impl Executor {
             let Some(&Member { port: Some(port), pool, .. }) = balancers.member(id) else {
                 continue;
             };
-            let Some(local) = self.ports.find(ObjectRef { tenant, id: port }) else { continue };
+            let Some(local) = cx.ports.find(ObjectRef { tenant, id: port }) else { continue };
             for service in balancers.listeners_of(pool).filter(has_limit) {
                 let holder = (ObjectRef { tenant, id: service.listener_id }, id);
                 let restore = Some(config.version.epoch())
@@ -310,46 +321,44 @@ impl Executor {
             }
         }
         if !limits.uncounted.is_empty() {
-            self.monitors.retry_at(tenant, self.now);
+            cx.effects.push(retry_at(tenant, cx.now));
         }
         Some(())
     }
 
     /// Goes on with the counts that no connection waits for.
-    pub(super) fn advance_counts(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
+    pub(super) fn advance_counts(&mut self, tenant: TenantId, cx: &mut Context) {
         let [first, last] = [0, u64::MAX].map(|it| (ObjectRef { tenant, id: Id(it) }, Id(it)));
-        for holder in
-            Vec::from_iter(self.listeners.limits.counting.extract_if(first..=last, |_| true))
-        {
-            if self.listeners.limits.shares.get(&holder).is_some_and(|it| it.count.is_some()) {
-                self.count(holder, false, sink);
+        for holder in Vec::from_iter(self.counting.extract_if(first..=last, |_| true)) {
+            if self.shares.get(&holder).is_some_and(|it| it.count.is_some()) {
+                self.count(holder, false, cx);
             }
         }
-        for holder in self.listeners.limits.restores.doubted(tenant) {
-            let (host, (_, member)) = (self.view(), holder);
+        for holder in self.restores.doubted(tenant) {
+            let (host, (_, member)) = (cx.view(), holder);
             let has_connections = host.holder(holder).is_some_and(|(it, _)| {
                 it.listener.connection_limit.is_some()
                     && host.open_connections(tenant, it, member) > 0
             });
-            let Limits { shares, restores, saved, .. } = &mut self.listeners.limits;
+            let Limits { shares, restores, saved, .. } = &mut *self;
             let recount_at = shares.get(&holder).and_then(|it| it.recount_at);
-            match recount_at.filter(|&at| self.now < at) {
+            match recount_at.filter(|&at| cx.now < at) {
                 _ if !has_connections => restores.clear(holder, saved),
-                Some(at) => self.monitors.retry_at(tenant, at),
-                None => self.count(holder, false, sink),
+                Some(at) => cx.effects.push(retry_at(tenant, at)),
+                None => self.count(holder, false, cx),
             }
         }
-        let due = self.listeners.limits.uncounted.range(first..=last).take(FIRST_COUNTS);
+        let due = self.uncounted.range(first..=last).take(FIRST_COUNTS);
         for holder in Vec::from_iter(due.copied()) {
-            let share = self.listeners.limits.shares.get(&holder).filter(|it| it.has_counted);
+            let share = self.shares.get(&holder).filter(|it| it.has_counted);
             let needs_count = |(service, local): &(Service, &LocalPort)| {
                 service.listener.connection_limit.is_some()
                     && share.is_none_or(|it| it.generation != local.ownership().holds)
             };
-            match self.view().holder(holder).filter(needs_count).map(|it| it.1.phase()) {
-                Some(Phase::Active) => self.count(holder, false, sink),
-                Some(_) => self.monitors.retry_at(tenant, self.now + ASK_GAP),
-                None => _ = self.listeners.limits.uncounted.remove(&holder),
+            match cx.view().holder(holder).filter(needs_count).map(|it| it.1.phase()) {
+                Some(Phase::Active) => self.count(holder, false, cx),
+                Some(_) => cx.effects.push(retry_at(tenant, cx.now + ASK_GAP)),
+                None => _ = self.uncounted.remove(&holder),
             }
         }
     }
@@ -359,22 +368,22 @@ impl Executor {
         &mut self,
         holder @ (listener, _): Holder,
         is_awaited: bool,
-        sink: &mut dyn Sink,
+        cx: &mut Context,
     ) {
-        self.monitors.retry_at(listener.tenant, self.now + ASK_GAP);
-        let (host, now) = (self.view(), self.now);
+        cx.effects.push(retry_at(listener.tenant, cx.now + ASK_GAP));
+        let (host, now) = (cx.view(), cx.now);
         let Some((service, local)) = host.holder(holder) else { return };
-        let open = host.connections_of(holder, service);
+        let open = self.connections_of(&host, holder, service);
         let (generation, members) = (local.ownership().holds, service.pool.len());
         // Half of an even share leaves room for members that need more, and those double theirs.
         let claim = open.saturating_add((even_share(service) / 2).max(open).max(is_awaited.into()));
-        let Some(config) = self.config.tenant(listener.tenant) else { return };
+        let Some(config) = cx.config.tenant(listener.tenant) else { return };
         let Some(service) = config.balancers.as_ref().and_then(|it| it.listener(listener.id))
         else {
             return;
         };
-        self.listeners.limits.load_share(holder, generation, (service, config.version));
-        let Limits { shares, budgets, counting, .. } = &mut self.listeners.limits;
+        self.load_share(holder, generation, (service, config.version));
+        let Limits { shares, budgets, counting, .. } = &mut *self;
         let share = shares.entry(holder).or_default();
         let (budget, clock) = (
             budgets.entry((listener.tenant, is_awaited)).or_default(),
@@ -384,7 +393,7 @@ impl Executor {
             && share.count_at <= now
             && budget.take(members - 1, QUESTIONS_PER_S, QUESTIONS_PER_S, clock)
         {
-            let nonce = self.nonces.draw();
+            let nonce = cx.nonces.draw();
             share.silent.retain(|&id| service.member(id).is_some());
             let skipped = share.silent.clone();
             share.count =
@@ -392,33 +401,22 @@ impl Executor {
         }
         counting.extend(share.count.is_some().then_some(holder));
         if !share.has_counted || !share.unknown.is_empty() {
-            self.ask_last_host(holder, sink);
+            self.ask_last_host(holder, cx);
         }
-        self.ask_for_shares(holder, sink);
-    }
-
-    /// One that is retired carries nothing any more.
-    fn host_of(&self, port: ObjectRef) -> Option<HostRef> {
-        let host = self.view().location(port)?.host;
-        (!self.output.endpoint.keys.is_retired(host.id)).then_some(host)
+        self.ask_for_shares(holder, cx);
     }
 
     /// A member that has moved asks itself there, for its bounds.
     fn ask_last_host(
         &mut self,
         holder @ (listener, member): Holder,
-        sink: &mut dyn Sink,
+        cx: &mut Context,
     ) -> Option<()> {
-        let (host, asker) = (self.view(), self.config.fleet.me?);
+        let (host, asker) = (cx.view(), cx.config.fleet.me?);
         let (_, local) = host.holder(holder)?;
         let (port, last) = (local.id(), host.switchover(local)?.last_elsewhere()?.host);
-        let share = self
-            .listeners
-            .limits
-            .shares
-            .get_mut(&holder)
-            .filter(|it| it.ask_last_at <= self.now)?;
-        share.ask_last_at = self.now + ASK_GAP;
+        let share = self.shares.get_mut(&holder).filter(|it| it.ask_last_at <= cx.now)?;
+        share.ask_last_at = cx.now + ASK_GAP;
         let question = AskShare {
             asker,
             listener: listener.id,
@@ -429,21 +427,15 @@ impl Executor {
             claim: None,
             unknown: share.unknown.clone(),
         };
-        self.output.state_message(
-            &self.config,
-            last,
-            port,
-            &Message::AskShare(question.into()),
-            sink,
-        );
+        cx.effects.push(SideEffect::Send(last, port, Message::AskShare(question.into())));
         Some(())
     }
 
     /// The answer to that. Until the member knows who is silent, it gets the oldest members' bounds.
-    fn left_bounds(&self, holder: Holder, question: AskShare) -> Option<HeldShare> {
-        let share = self.listeners.limits.shares.get(&holder)?;
+    fn left_bounds(&self, holder: Holder, question: AskShare, cx: &Context) -> Option<HeldShare> {
+        let share = self.shares.get(&holder)?;
         let pool =
-            self.config.tenant(holder.0.tenant)?.balancers.as_ref()?.listener(holder.0.id)?.pool;
+            cx.config.tenant(holder.0.tenant)?.balancers.as_ref()?.listener(holder.0.id)?.pool;
         let members =
             question.unknown.iter().copied().chain(pool.members_after(Id(0))).take(MAX_UNKNOWN);
         let bounds = members
@@ -457,18 +449,18 @@ impl Executor {
     fn ask_for_shares(
         &mut self,
         holder @ (listener, from): Holder,
-        sink: &mut dyn Sink,
+        cx: &mut Context,
     ) -> Option<()> {
-        let (asker, tenant, now) = (self.config.fleet.me?, listener.tenant, self.now);
+        let (asker, tenant, now) = (cx.config.fleet.me?, listener.tenant, cx.now);
         loop {
-            let config = self.config.tenant(tenant)?;
+            let config = cx.config.tenant(tenant)?;
             let (service, version) =
                 (config.balancers.as_ref()?.listener(listener.id)?, config.version);
             let port = ObjectRef { tenant, id: service.member(from)?.1 };
-            let here = self.view().open_connections(tenant, service, from);
-            let local = self.ports.get_mut(self.ports.index_of(port)?)?;
-            let share = self.listeners.limits.shares.get_mut(&holder)?;
-            let itself = share.left_behind.review(local, &self.flows, now).then_some(from);
+            let here = cx.view().open_connections(tenant, service, from);
+            let local = cx.ports.get_mut(cx.ports.index_of(port)?)?;
+            let share = self.shares.get_mut(&holder)?;
+            let itself = share.left_behind.review(local, &cx.flows, now).then_some(from);
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
             let other_after = |id| service.pool.members_after(id).find(is_awaited);
@@ -489,17 +481,17 @@ impl Executor {
                 }
                 let left_behind = share.left_behind.count(local, limit_of(service));
                 if share.end_count((service, version), (here, left_behind), now) {
-                    self.cuts.note_room();
+                    cx.effects.push(SideEffect::FoundRoom);
                 }
-                share.bounds.save(&self.listeners.limits.saved, service.pool.members_after(Id(0)));
+                share.bounds.save(&self.saved, service.pool.members_after(Id(0)));
                 // A packet that has started the count is held only after this.
-                self.monitors.retry_at(tenant, now);
-                self.queues.retry_waiting_for(Wait::Member(tenant));
+                cx.effects.push(retry_at(tenant, now));
+                cx.effects.push(SideEffect::Retry(Wait::Member(tenant)));
                 if was_uncounted || share.recount_at.is_none() {
-                    self.listeners.limits.restores.clear(holder, &self.listeners.limits.saved);
+                    self.restores.clear(holder, &self.saved);
                 }
                 if was_uncounted {
-                    return self.cut_uncounted(holder);
+                    return cut_uncounted(holder, cx);
                 }
             }
             if due.is_empty() {
@@ -517,15 +509,15 @@ impl Executor {
                     claim,
                     unknown: unknown.clone(),
                 };
-                let host = port.and_then(|it| self.host_of(it));
+                let host = port.and_then(|it| host_of(it, cx));
                 if host.is_none() {
-                    self.listeners.limits.shares.get_mut(&holder)?.bounds.note_absent(to, version);
+                    self.shares.get_mut(&holder)?.bounds.note_absent(to, version);
                 }
                 if let Some((host, port)) = host.filter(|it| it.id != asker.id).zip(port) {
                     let message = Message::AskShare(question.into());
-                    self.output.state_message(&self.config, host, port, &message, sink);
-                } else if let Some(answer) = self.held_share(tenant, question, version) {
-                    self.add_share(tenant, answer);
+                    cx.effects.push(SideEffect::Send(host, port, message));
+                } else if let Some(answer) = self.held_share(tenant, question, version, cx) {
+                    self.add_share(tenant, answer, cx);
                 }
             }
         }
@@ -537,19 +529,20 @@ impl Executor {
         tenant: TenantId,
         question: AskShare,
         version: Version,
+        cx: &mut Context,
     ) -> Option<HeldShare> {
         let (host, holder) =
-            (self.view(), (ObjectRef { tenant, id: question.listener }, question.to));
+            (cx.view(), (ObjectRef { tenant, id: question.listener }, question.to));
         if question.from == question.to {
-            return self.left_bounds(holder, question);
+            return self.left_bounds(holder, question, cx);
         }
-        let config = self.config.tenant(tenant)?;
+        let config = cx.config.tenant(tenant)?;
         let Some((_, local)) = host.holder(holder) else {
             let service = config.balancers.as_ref().and_then(|it| it.listener(question.listener));
             let port = service.and_then(|it| it.member(question.to)).map(|it| it.1);
             let is_elsewhere =
-                port.is_some_and(|id| self.host_of(ObjectRef { tenant, id }).is_some());
-            self.listeners.limits.remove_share(holder, config.version);
+                port.is_some_and(|id| host_of(ObjectRef { tenant, id }, cx).is_some());
+            self.remove_share(holder, config.version);
             let has_none = !is_elsewhere && config.version >= version;
             let (bounds, absent_at) = Default::default();
             return has_none.then_some(HeldShare { question, open: 0, held: 0, bounds, absent_at });
@@ -559,30 +552,30 @@ impl Executor {
         }
         let service = config.balancers.as_ref()?.listener(question.listener)?;
         let here = host.open_connections(tenant, service, question.to);
-        let local = self.ports.get_mut(local.index())?;
+        let local = cx.ports.get_mut(local.index())?;
         let (generation, even) = (local.ownership().holds, even_share(service));
         let is_stranger = service.pool.member(question.from).is_none();
-        self.listeners.limits.load_share(holder, generation, (service, config.version));
-        let Limits { shares, uncounted, saved, .. } = &mut self.listeners.limits;
+        self.load_share(holder, generation, (service, config.version));
+        let Limits { shares, uncounted, saved, .. } = &mut *self;
         let share = shares.get_mut(&holder)?;
         share.silent.remove(&question.from);
         share.bounds.note_even_share(even, false);
         // An earlier question may have been overtaken.
         // One that asks about itself does not know yet what it holds.
         let is_about_itself = question.unknown.first() == Some(&question.from);
-        let since = if is_about_itself { Time::ZERO } else { self.now.saturating_sub(ASK_GAP) };
+        let since = if is_about_itself { Time::ZERO } else { cx.now.saturating_sub(ASK_GAP) };
         let claim = question.claim?;
         if !is_about_itself || is_stranger || share.bounds.of(question.from).is_some() {
-            share.bounds.hear(question.from, claim, since, self.now);
+            share.bounds.hear(question.from, claim, since, cx.now);
         }
         share.bounds.save(saved, [question.from]);
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
         }
-        if share.left_behind.review(local, &self.flows, self.now) {
+        if share.left_behind.review(local, &cx.flows, cx.now) {
             share.has_counted = false;
             uncounted.insert(holder);
-            self.monitors.retry_at(tenant, self.now);
+            cx.effects.push(retry_at(tenant, cx.now));
             return None;
         }
         let open = here.saturating_add(share.left_behind.count(local, limit_of(service)));
@@ -599,9 +592,9 @@ impl Executor {
         Some(HeldShare { question, open: here, held, bounds, absent_at })
     }
 
-    pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, sink: &mut dyn Sink) {
-        if let Some(holder) = self.add_share(tenant, answer) {
-            self.ask_for_shares(holder, sink);
+    pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, cx: &mut Context) {
+        if let Some(holder) = self.add_share(tenant, answer, cx) {
+            self.ask_for_shares(holder, cx);
         }
     }
 
@@ -610,9 +603,10 @@ impl Executor {
         &mut self,
         tenant: TenantId,
         HeldShare { question, open, held, bounds, absent_at }: HeldShare,
+        cx: &Context,
     ) -> Option<Holder> {
         let holder = (ObjectRef { tenant, id: question.listener }, question.from);
-        let share = self.listeners.limits.shares.get_mut(&holder)?;
+        let share = self.shares.get_mut(&holder)?;
         if (question.to, question.nonce) == (question.from, share.generation.0) {
             for (member, held) in bounds {
                 if share.bounds.of(member).is_none() {
@@ -626,12 +620,17 @@ impl Executor {
         (count.nonce == question.nonce && count.call.hear(question.to, ())).then(|| {
             (count.open, count.held) =
                 (count.open.saturating_add(open), count.held.saturating_add(held));
-            count.is_overtaken |=
-                open > 0 && self.listeners.limits.restores.has_missed(holder, absent_at);
+            count.is_overtaken |= open > 0 && self.restores.has_missed(holder, absent_at);
             for (member, held) in bounds.into_iter().chain([(question.to, held)]) {
-                share.bounds.hear(member, held, count.started, self.now);
+                share.bounds.hear(member, held, count.started, cx.now);
             }
             holder
         })
     }
+}
+
+/// One that is retired carries nothing any more.
+fn host_of(port: ObjectRef, cx: &Context) -> Option<HostRef> {
+    let host = cx.view().location(port)?.host;
+    (!cx.keys.is_retired(host.id)).then_some(host)
 }

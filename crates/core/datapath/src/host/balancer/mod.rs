@@ -3,6 +3,7 @@
 mod bounds;
 mod claims;
 mod datagrams;
+mod leases;
 mod left_behind;
 mod limits;
 mod monitors;
@@ -13,11 +14,10 @@ mod saved_bounds;
 mod trace;
 mod traffic;
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-pub use claims::{Claims, check as check_claim};
-pub use datagrams::check_pick;
-pub use limits::{check as check_limit, check_return};
+pub use claims::Claims;
+pub use limits::Limits;
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
@@ -27,23 +27,23 @@ use meshgate_wire::{
 pub use monitors::Monitors;
 pub use probes::keepalive;
 pub use saved_bounds::BOUNDS_BYTES;
-pub use traffic::Listeners;
+pub use traffic::{active_connections, listener_of};
 
 use super::{
-    Host,
-    executor::Executor,
+    context::Context,
     queue::Wait,
     verdict::{Reply, SideEffect, Verdict},
     view::HostView,
 };
 use crate::{
-    DropReason, Sink,
-    balancer::{ASK_GAP, AskShare, Health, HeldShare, Service},
+    DropReason,
+    balancer::{AskShare, Health, HeldShare, Service},
     conntrack::{Flow, Side},
     migration::Message,
     pipeline::{CtState, Lag},
     ports::{LocalPort, Phase},
     tables::Tenant,
+    time::Time,
 };
 
 #[derive(Debug)]
@@ -76,43 +76,132 @@ pub enum Event {
     Replaces(ObjectRef, Box<Flow>),
     /// An agent's message about such a flow, for this port.
     Datagrams(HostId, ObjectRef, Box<Message>),
-    /// A listener's limit has refused a connection.
-    Refused(ObjectRef),
+    /// This tenant's counts go on at that time, and its connections that wait for a member are tried again.
+    RetryAt(TenantId, Time),
 }
 
-/// Has the leases renewed that a packet from this port's VM relies on. Returns a verdict if it must wait for one.
-/// An open TCP connection needs none.
-pub fn check_lease(
-    host: &HostView,
-    (port, tenant): (ObjectRef, &Tenant),
-    ct_state: &CtState,
-    effects: &mut Vec<SideEffect>,
-) -> Option<Verdict> {
-    let flow = ct_state
-        .flow()
-        .filter(|it| it.protocol() != protocol::TCP || !it.proto.has_answered(Side::Peer))?;
-    let balancers = tenant.balancers.as_ref()?;
-    let id = balancers.member(flow.peer)?.pool;
-    let pool = balancers.pool(id)?;
-    if let CtState::Established(_) = ct_state
-        && let Some(wait) = datagrams::check_kept(host, (port, pool), flow, effects)
-    {
-        return Some(wait);
+/// A host's part in load balancing.
+pub struct Balancer {
+    pub monitors: Monitors,
+    pub limits: Limits,
+    pub claims: Claims,
+    /// See [`Event::RetryAt`].
+    retries: BTreeMap<TenantId, Time>,
+}
+
+fn retry_at(tenant: TenantId, time: Time) -> SideEffect {
+    SideEffect::Balancer(Event::RetryAt(tenant, time))
+}
+
+impl Balancer {
+    pub fn new(seed: u64) -> Self {
+        let (monitors, limits, retries) = Default::default();
+        Self { monitors, limits, claims: Claims::new(seed), retries }
     }
-    let is_new = matches!(ct_state, CtState::New(_));
-    let must_wait = is_new && !pool.has_leases(&flow.original, flow.peer, host.now);
-    if must_wait || pool.needs_poll(flow.peer, host.now) {
-        let poll = Event::Poll(
-            ObjectRef { id, ..port },
-            flow.original.into(),
-            (!must_wait).then_some(flow.peer),
-        );
-        effects.push(SideEffect::Balancer(poll));
+
+    /// Follows the objects that an update has written or deleted.
+    pub fn follow(&mut self, update: &Update<'_>, cx: &mut Context) {
+        let (tenant, now) = (update.tenant, cx.uptime());
+        let mut balancers =
+            cx.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_deref_mut());
+        balancers.iter_mut().for_each(|it| _ = it.edited_at.get_or_insert(update.version));
+        self.claims.returns.follow(update, balancers.as_deref(), now);
+        self.limits.restores.follow(tenant, balancers.as_ref().and(Some(update.version)));
+        let Some(balancers) = balancers else { return };
+        let written = Vec::from_iter(update.entries().map(|entry| entry.id));
+        for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
+            self.monitors.update_monitor(ObjectRef { tenant, id }, cx);
+        }
+        written
+            .into_iter()
+            .for_each(|id| _ = self.limits.update_limits(ObjectRef { tenant, id }, cx));
     }
-    if is_new && !must_wait && pool.goes_by_load() {
-        effects.push(SideEffect::Balancer(Event::Picked(ObjectRef { id, ..port }, flow.peer)));
+
+    pub fn handle(&mut self, event: Event, cx: &mut Context) {
+        let Self { monitors, limits, claims, retries } = self;
+        match event {
+            Event::Poll(pool, key, member) => leases::poll(pool, &key, member, monitors, cx),
+            Event::Picked(pool, member) => leases::note_pick(pool, member, cx),
+            Event::Heard(port, health) => leases::hear_health(port, health, cx),
+            Event::Checking(port, member) => leases::hear_checking(port, member, cx),
+            Event::Asked(asker, member) => monitors.answer_health(asker, member, cx),
+            Event::Claim(port, flow) => _ = claims.begin_claim(port, *flow, monitors, cx),
+            Event::Search(port, flow) => _ = claims.begin_search((port, *flow), None, monitors, cx),
+            Event::Verify(port, flow) => {
+                _ = claims.begin_search((port, *flow), Some(flow.peer), monitors, cx)
+            }
+            Event::Afterwards(event) => claims.next = Some(*event),
+            Event::Replaces(port, flow) => claims.note_pick(port, &flow, cx),
+            Event::Datagrams(from, port, it) => {
+                _ = claims.hear_of_datagrams((from, port), *it, monitors, cx)
+            }
+            Event::Count(holder) => limits.count(holder, true, cx),
+            Event::AskedShare(port, ask, version) => {
+                let (asker, held) = (ask.asker, limits.held_share(port.tenant, *ask, version, cx));
+                let answer = held.map(|it| Message::HeldShare(it.into()));
+                cx.effects.extend(answer.map(|it| SideEffect::Send(asker, port, it)));
+            }
+            Event::HeldShare(tenant, held) => limits.hear_share(tenant, *held, cx),
+            Event::RetryAt(tenant, time) => {
+                retries.entry(tenant).and_modify(|it| *it = time.min(*it)).or_insert(time);
+            }
+        }
     }
-    must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
+
+    /// Ask for it when a packet has begun to wait for a claim, or has changed its flow.
+    #[inline(always)]
+    pub fn take_awaited(&mut self) -> Option<Event> {
+        self.claims.next.take()
+    }
+
+    /// When to [`retry`](Self::retry).
+    pub fn retry_due(&self) -> Time {
+        self.retries.values().copied().min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn retry(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        for (tenant, _) in self.retries.extract_if(.., |_, due| *due <= now) {
+            self.limits.advance_counts(tenant, cx);
+            cx.effects.push(SideEffect::Retry(Wait::Member(tenant)));
+        }
+    }
+
+    /// Has the leases renewed that a packet from this port's VM relies on. Returns a verdict if it must wait for one.
+    /// An open TCP connection needs none.
+    pub fn check_lease(
+        &self,
+        host: &HostView,
+        (port, tenant): (ObjectRef, &Tenant),
+        ct_state: &CtState,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        let flow = ct_state
+            .flow()
+            .filter(|it| it.protocol() != protocol::TCP || !it.proto.has_answered(Side::Peer))?;
+        let balancers = tenant.balancers.as_ref()?;
+        let id = balancers.member(flow.peer)?.pool;
+        let pool = balancers.pool(id)?;
+        if let CtState::Established(_) = ct_state
+            && let Some(wait) = self.claims.check_kept((port, pool), flow, effects)
+        {
+            return Some(wait);
+        }
+        let is_new = matches!(ct_state, CtState::New(_));
+        let must_wait = is_new && !pool.has_leases(&flow.original, flow.peer, host.now);
+        if must_wait || pool.needs_poll(flow.peer, host.now) {
+            let poll = Event::Poll(
+                ObjectRef { id, ..port },
+                flow.original.into(),
+                (!must_wait).then_some(flow.peer),
+            );
+            effects.push(SideEffect::Balancer(poll));
+        }
+        if is_new && !must_wait && pool.goes_by_load() {
+            effects.push(SideEffect::Balancer(Event::Picked(ObjectRef { id, ..port }, flow.peer)));
+        }
+        must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
+    }
 }
 
 /// Refuses a new connection for a drained member, from a chooser with that `lag`. A current one sends it only the flows that it has had.
@@ -192,117 +281,5 @@ pub fn answer(
             Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))
         }
         _ => None,
-    }
-}
-
-impl Host {
-    /// Takes the proxy's result of a member's HTTP check with that number.
-    pub fn end_check(
-        &mut self,
-        (member, number): (ObjectRef, u32),
-        has_passed: bool,
-        now: Duration,
-        sink: &mut impl Sink,
-    ) {
-        self.wake(now, sink);
-        self.executor.end_check(member, number, has_passed, sink);
-        self.executor.drain(sink);
-    }
-}
-
-impl Executor {
-    /// Follows the objects that an update has written or deleted.
-    pub fn update_balancers(&mut self, update: &Update<'_>) {
-        let (tenant, now) = (update.tenant, self.uptime(self.now));
-        let mut balancers =
-            self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_deref_mut());
-        balancers.iter_mut().for_each(|it| _ = it.edited_at.get_or_insert(update.version));
-        self.claims.returns.follow(update, balancers.as_deref(), now);
-        self.listeners.limits.restores.follow(tenant, balancers.as_ref().and(Some(update.version)));
-        let Some(balancers) = balancers else { return };
-        let written = Vec::from_iter(update.entries().map(|entry| entry.id));
-        for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
-            self.update_monitor(ObjectRef { tenant, id });
-        }
-        written.into_iter().for_each(|id| _ = self.update_limits(ObjectRef { tenant, id }));
-    }
-
-    pub fn balancer_event(&mut self, event: Event, sink: &mut dyn Sink) {
-        match event {
-            Event::Poll(pool, key, member) => self.poll_pool(pool, &key, member, sink),
-            Event::Picked(pool, member) => {
-                let balancers =
-                    self.config.tenants.get_mut(&pool.tenant).and_then(|it| it.balancers.as_mut());
-                if let Some(pool) = balancers.and_then(|it| it.pool_mut(pool.id)) {
-                    pool.note_pick(member);
-                }
-            }
-            Event::Asked(asker, member) => self.answer_health(asker, member, sink),
-            Event::Claim(port, flow) => _ = self.begin_claim(port, *flow, sink),
-            Event::Search(port, flow) => _ = self.begin_search((port, *flow), None, sink),
-            Event::Verify(port, flow) => {
-                _ = self.begin_search((port, *flow), Some(flow.peer), sink)
-            }
-            Event::Afterwards(event) => self.claims.next = Some(*event),
-            Event::Replaces(port, flow) => self.note_pick(port, &flow),
-            Event::Datagrams(from, port, it) => _ = self.hear_of_datagrams((from, port), *it, sink),
-            Event::Count(holder) => self.count(holder, true, sink),
-            Event::AskedShare(port, ask, version) => {
-                let asker = ask.asker;
-                if let Some(held) = self.held_share(port.tenant, *ask, version) {
-                    let answer = Message::HeldShare(held.into());
-                    self.output.state_message(&self.config, asker, port, &answer, sink);
-                }
-            }
-            Event::HeldShare(tenant, held) => self.hear_share(tenant, *held, sink),
-            Event::Refused(listener) => {
-                self.count_listener(listener, super::meters::ListenerEvent::Refused)
-            }
-            Event::Checking(port, member) => {
-                let tenant = self.config.tenants.get_mut(&port.tenant);
-                let balancers = tenant.and_then(|it| it.balancers.as_mut());
-                balancers.into_iter().for_each(|it| it.hear_checking(port.id, member));
-            }
-            Event::Heard(ObjectRef { tenant, id: port }, health) => {
-                let balancers =
-                    self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
-                if balancers.is_some_and(|it| it.hear(port, health, self.now)) {
-                    self.queues.retry_waiting_for(Wait::Member(tenant));
-                }
-            }
-        }
-    }
-
-    fn poll_pool(
-        &mut self,
-        ObjectRef { tenant, id }: ObjectRef,
-        key: &FlowKey,
-        member: Option<Id>,
-        sink: &mut dyn Sink,
-    ) {
-        let balancers = self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
-        let pool = balancers.and_then(|it| it.pool_mut(id)).filter(|it| it.needs_leases());
-        let Some((pool, asker)) = pool.zip(self.config.fleet.me) else { return };
-        if member.is_none() {
-            self.monitors.retry_at(tenant, self.now + ASK_GAP);
-        }
-        for (member, port) in pool.poll(key, member, self.now) {
-            let port = ObjectRef { tenant, id: port };
-            let is_here = self.ports.find(port).is_some_and(|it| it.phase() == Phase::Active);
-            if is_here {
-                self.answer_health(asker, ObjectRef { tenant, id: member }, sink);
-                // The answer has come before the packet that waits for it is held.
-                self.monitors.retry_at(tenant, self.now);
-            } else if let Some(to) = self.view().location(port).filter(|it| it.host.id != asker.id)
-            {
-                self.output.state_message(
-                    &self.config,
-                    to.host,
-                    port,
-                    &Message::AskHealth { asker, member },
-                    sink,
-                );
-            }
-        }
     }
 }

@@ -13,13 +13,13 @@ use meshgate_model::{
 };
 
 use super::{
-    Event,
+    leases,
     probes::{Probe, Target},
 };
 use crate::{
-    Counter, Sink,
+    Counter,
     balancer::Health,
-    host::{executor::Executor, queue::Wait},
+    host::{context::Context, verdict::SideEffect},
     migration::Message,
     ports::{LocalPort, Phase},
     time::{Millis, Time},
@@ -143,8 +143,6 @@ pub struct Monitors {
     pub(super) awaiting_guest: BTreeSet<(ObjectRef, Id)>,
     schedule: BTreeSet<(Time, ObjectRef)>,
     shares: BTreeMap<TenantId, TokenBucket>,
-    /// When to retry each tenant's connections that wait for a member.
-    retries: BTreeMap<TenantId, Time>,
 }
 
 impl Monitors {
@@ -154,12 +152,7 @@ impl Monitors {
     }
 
     pub fn due(&self) -> Time {
-        let retries = self.retries.values().copied();
-        retries.chain(self.schedule.first().map(|it| it.0)).min().unwrap_or(Time::NEVER)
-    }
-
-    pub(super) fn retry_at(&mut self, tenant: TenantId, time: Time) {
-        self.retries.entry(tenant).and_modify(|it| *it = time.min(*it)).or_insert(time);
+        self.schedule.first().map_or(Time::NEVER, |it| it.0)
     }
 
     pub(super) fn members_at(&self, port: ObjectRef, vip: IpAddr, checked: u16) -> Vec<ObjectRef> {
@@ -219,81 +212,76 @@ impl Monitors {
     }
 }
 
-impl Executor {
-    pub(super) fn update_monitor(&mut self, member: ObjectRef) {
-        let wanted = Target::of(&self.view(), member).map(|(target, it)| (target, it.clone()));
-        self.monitors.set(member, wanted, self.now);
+impl Monitors {
+    pub(super) fn update_monitor(&mut self, member: ObjectRef, cx: &Context) {
+        let wanted = Target::of(&cx.view(), member).map(|(target, it)| (target, it.clone()));
+        self.set(member, wanted, cx.now);
     }
 
-    pub fn run_monitors(&mut self, sink: &mut dyn Sink) {
-        let now = self.now;
-        for (tenant, _) in
-            Vec::from_iter(self.monitors.retries.extract_if(.., |_, due| *due <= now))
-        {
-            self.advance_counts(tenant, sink);
-            self.queues.retry_waiting_for(Wait::Member(tenant));
-        }
-        while let Some(&(_, member)) = self.monitors.schedule.first().filter(|it| it.0 <= now) {
+    pub fn run(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        while let Some(&(_, member)) = self.schedule.first().filter(|it| it.0 <= now) {
             // This is how a check learns that its member, its monitor or its port has gone.
-            self.update_monitor(member);
-            let Some(check) = self.monitors.checks.get(&member) else { continue };
+            self.update_monitor(member, cx);
+            let Some(check) = self.checks.get(&member) else { continue };
             match check.running.iter().find(|it| it.due() <= now) {
                 Some(&Running { number, stage, ends_at }) if ends_at <= now => {
-                    self.end_check(member, number, stage == Stage::Passing, sink)
+                    self.end_check(member, number, stage == Stage::Passing, cx)
                 }
-                Some(&Running { number, .. }) => self.send_check(member, number, sink),
-                None => self.start_check(member, sink),
+                Some(&Running { number, .. }) => self.send_check(member, number, cx),
+                None => self.start_check(member, cx),
             }
         }
-        self.drain(sink);
     }
 
-    fn start_check(&mut self, member: ObjectRef, sink: &mut dyn Sink) {
+    fn start_check(&mut self, member: ObjectRef, cx: &mut Context) {
         // Nonces differ only in their high half.
-        let (now, number) = (self.now, (self.nonces.draw() >> 32) as u32);
-        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
+        let (now, number) = (cx.now, (cx.nonces.draw() >> 32) as u32);
+        let Some(check) = self.checks.get_mut(&member) else { return };
         if !std::mem::take(&mut check.is_paid) {
-            let (share, clock) = (
-                self.monitors.shares.entry(member.tenant).or_default(),
-                Duration::from_millis(now.0),
-            );
+            let (share, clock) =
+                (self.shares.entry(member.tenant).or_default(), Duration::from_millis(now.0));
             share.charge(1, CHECKS_PER_S, clock);
             if let Some(wait) = share.time_to_fill(clock).checked_sub(CHECKS_AT_ONCE) {
                 (check.is_paid, check.next_at) = (true, now + wait.into());
-                return self.monitors.reschedule(member);
+                return self.reschedule(member);
             }
         }
         let ends_at = now + check.timeout();
         check.running.push_back(Running { number, stage: Stage::Unsent(now), ends_at });
         check.next_at = now + check.delay();
-        self.send_check(member, number, sink);
+        self.send_check(member, number, cx);
     }
 
-    fn send_check(&mut self, member: ObjectRef, number: u32, sink: &mut dyn Sink) {
-        let (probe, now) = (self.send_probe(member, number, sink), self.now);
-        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
-        let (verdict, timeout) = (check.is_healthy, check.timeout());
+    fn send_check(&mut self, member: ObjectRef, number: u32, cx: &mut Context) {
+        let (probe, now) = (self.send_probe(member, number, cx), cx.now);
+        let Some(check) = self.checks.get_mut(&member) else { return };
+        let verdict = check.is_healthy;
         let Some(running) = check.running.iter_mut().find(|it| it.number == number) else { return };
         match probe {
-            Some(Probe::Sent) => {
-                running.stage = Stage::Sent;
-                if verdict.is_none() {
-                    running.ends_at = now + timeout;
-                }
-                self.output.stats.count(Counter::HealthChecks);
-            }
+            Some(Probe::Sent) => return self.note_sent(member, number, cx),
             Some(Probe::Unsent) if verdict == Some(false) => {
                 running.stage = Stage::Unsent(Time::NEVER)
             }
             Some(Probe::Unsent) => running.stage = Stage::Unsent(now + RESEND_GAP),
             Some(Probe::Denied) => {
                 running.stage = Stage::Sent;
-                self.end_check(member, number, false, sink);
+                self.end_check(member, number, false, cx);
             }
             // The guest is on another host, which checks it.
             None => (check.running, check.is_healthy, check.streak) = Default::default(),
         }
-        self.monitors.reschedule(member);
+        self.reschedule(member);
+    }
+
+    /// The check with that number has left for its guest.
+    pub fn note_sent(&mut self, member: ObjectRef, number: u32, cx: &mut Context) {
+        let Some(check) = self.checks.get_mut(&member) else { return };
+        let first_ends_at = check.is_healthy.is_none().then(|| cx.now + check.timeout());
+        let Some(running) = check.running.iter_mut().find(|it| it.number == number) else { return };
+        (running.stage, running.ends_at) = (Stage::Sent, first_ends_at.unwrap_or(running.ends_at));
+        cx.effects.push(SideEffect::Count(Counter::HealthChecks));
+        self.reschedule(member);
     }
 
     /// Takes the result of the check with that number.
@@ -302,9 +290,9 @@ impl Executor {
         member: ObjectRef,
         number: u32,
         has_passed: bool,
-        sink: &mut dyn Sink,
+        cx: &mut Context,
     ) {
-        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
+        let Some(check) = self.checks.get_mut(&member) else { return };
         let Some(at) = check.running.iter().position(|it| it.number == number) else { return };
         // Results count in order, so a check that a later one has overtaken has failed.
         if check.is_healthy.is_some() {
@@ -316,71 +304,24 @@ impl Executor {
         let report =
             check.is_healthy.map(|is_healthy| HealthReport { member: member.id, is_healthy });
         if report.is_none() && !check.is_paid {
-            check.next_at = self.now;
+            check.next_at = cx.now;
         }
         if check.running.is_empty() {
-            self.monitors.awaiting_guest.remove(&(port, member.id));
+            self.awaiting_guest.remove(&(port, member.id));
         }
-        self.monitors.reschedule(member);
-        report
-            .and_then(|it| self.request_to_save(port, it))
-            .into_iter()
-            .for_each(|it| sink.ask_ranges(it));
-        waiting.into_iter().for_each(|asker| self.answer_health(asker, member, sink));
+        self.reschedule(member);
+        let request = report.and_then(|it| request_to_save(port, it, cx));
+        cx.effects.extend(request.map(|it| SideEffect::AskStore(it.into())));
+        waiting.into_iter().for_each(|asker| self.answer_health(asker, member, cx));
     }
 
-    /// It is repeated after each check, until the config shows it.
-    fn request_to_save(&self, port: ObjectRef, report: HealthReport) -> Option<RangeRequest> {
-        let tenant = self.config.tenant(port.tenant)?;
-        let saved = tenant.balancers.as_ref()?.member(report.member)?.is_healthy;
-        let request =
-            RangeRequest::about(port, self.ports.find(port)?.ownership().holds, tenant.version);
-        (saved != Some(report.is_healthy))
-            .then_some(RangeRequest { health: Some(report), ..request })
-    }
-
-    fn active_port_of(&self, member: ObjectRef) -> Option<ObjectRef> {
-        let id = self
-            .config
-            .tenant(member.tenant)?
-            .balancers
-            .as_ref()?
-            .member(member.id)
-            .filter(|it| it.up)?
-            .port?;
-        self.ports
-            .find(ObjectRef { id, ..member })
-            .filter(|it| it.phase() == Phase::Active)
-            .map(LocalPort::id)
-    }
-
-    /// Keeps a chooser from taking a slow first check for a dead host, if the member runs and has served so far.
-    fn ask_to_wait(
-        &mut self,
-        asker: HostRef,
-        member: ObjectRef,
-        sink: &mut dyn Sink,
-    ) -> Option<()> {
-        let port = self.active_port_of(member)?;
-        self.ports.find(port)?.attachment().guest()?;
-        let balancers = self.config.tenant(member.tenant)?.balancers.as_ref()?;
-        balancers.pool(balancers.member(member.id)?.pool).filter(|it| it.was_serving(member.id))?;
-        if Some(asker.id) == self.config.id() {
-            self.balancer_event(Event::Checking(port, member.id), sink);
-        } else {
-            let message = Message::Checking { member: member.id };
-            self.output.state_message(&self.config, asker, port, &message, sink);
-        }
-        Some(())
-    }
-
-    pub(super) fn answer_health(&mut self, asker: HostRef, member: ObjectRef, sink: &mut dyn Sink) {
-        self.update_monitor(member);
-        let (lease, port) = match self.monitors.checks.get(&member) {
-            Some(check) => (check.lease(member.id, self.now), check.target.port),
+    pub(super) fn answer_health(&mut self, asker: HostRef, member: ObjectRef, cx: &mut Context) {
+        self.update_monitor(member, cx);
+        let (lease, port) = match self.checks.get(&member) {
+            Some(check) => (check.lease(member.id, cx.now), check.target.port),
             // One of the two agents has yet to hear that a monitor has come or gone.
             None => {
-                let Some(port) = self.active_port_of(member) else { return };
+                let Some(port) = active_port_of(member, cx) else { return };
                 (
                     Some(Health {
                         member: member.id,
@@ -392,26 +333,62 @@ impl Executor {
                 )
             }
         };
-        match lease.map(|it| Health { open: self.view().load_of(member).unwrap_or(0), ..it }) {
-            Some(health) if Some(asker.id) == self.config.id() => {
-                self.balancer_event(Event::Heard(port, health), sink)
+        match lease.map(|it| Health { open: cx.view().load_of(member).unwrap_or(0), ..it }) {
+            Some(health) if Some(asker.id) == cx.config.id() => {
+                leases::hear_health(port, health, cx)
             }
-            Some(health) => {
-                self.output.state_message(&self.config, asker, port, &Message::Health(health), sink)
-            }
+            Some(health) => cx.effects.push(SideEffect::Send(asker, port, Message::Health(health))),
             None => {
-                let Some(check) = self.monitors.checks.get_mut(&member) else { return };
+                let Some(check) = self.checks.get_mut(&member) else { return };
                 if check.waiting.len() < MAX_WAITING && !check.waiting.contains(&asker) {
                     check.waiting.push(asker);
                 }
                 let is_first = check.streak == 0;
                 if is_first && check.running.is_empty() && !check.is_paid {
-                    self.start_check(member, sink);
+                    self.start_check(member, cx);
                 }
                 if is_first {
-                    self.ask_to_wait(asker, member, sink);
+                    ask_to_wait(asker, member, cx);
                 }
             }
         }
     }
+}
+
+/// It is repeated after each check, until the config shows it.
+fn request_to_save(port: ObjectRef, report: HealthReport, cx: &Context) -> Option<RangeRequest> {
+    let tenant = cx.config.tenant(port.tenant)?;
+    let saved = tenant.balancers.as_ref()?.member(report.member)?.is_healthy;
+    let request = RangeRequest::about(port, cx.ports.find(port)?.ownership().holds, tenant.version);
+    (saved != Some(report.is_healthy)).then_some(RangeRequest { health: Some(report), ..request })
+}
+
+fn active_port_of(member: ObjectRef, cx: &Context) -> Option<ObjectRef> {
+    let id = cx
+        .config
+        .tenant(member.tenant)?
+        .balancers
+        .as_ref()?
+        .member(member.id)
+        .filter(|it| it.up)?
+        .port?;
+    cx.ports
+        .find(ObjectRef { id, ..member })
+        .filter(|it| it.phase() == Phase::Active)
+        .map(LocalPort::id)
+}
+
+/// Keeps a chooser from taking a slow first check for a dead host, if the member runs and has served so far.
+fn ask_to_wait(asker: HostRef, member: ObjectRef, cx: &mut Context) -> Option<()> {
+    let port = active_port_of(member, cx)?;
+    cx.ports.find(port)?.attachment().guest()?;
+    let balancers = cx.config.tenant(member.tenant)?.balancers.as_ref()?;
+    balancers.pool(balancers.member(member.id)?.pool).filter(|it| it.was_serving(member.id))?;
+    if Some(asker.id) == cx.config.id() {
+        leases::hear_checking(port, member.id, cx);
+    } else {
+        let message = Message::Checking { member: member.id };
+        cx.effects.push(SideEffect::Send(asker, port, message));
+    }
+    Some(())
 }

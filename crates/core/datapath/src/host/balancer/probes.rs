@@ -12,18 +12,21 @@ use std::{
 };
 
 use meshgate_model::{Generation, Id, Monitor, ObjectRef};
-use meshgate_wire::packet::{
-    Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol,
+use meshgate_wire::{
+    packet::{Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol},
+    proxy::{CLIENT_PORTS, Check},
 };
-use meshgate_wire::proxy::{CLIENT_PORTS, Check};
 
-use super::monitors::{self, Stage};
+use super::{
+    Monitors,
+    monitors::{self, Stage},
+};
 use crate::{
-    Sink,
     conntrack::Side,
     host::{
-        executor::Executor,
+        context::Context,
         recovery, sightings,
+        verdict::{Reply, SideEffect},
         view::{Frame, HostView},
     },
     pipeline::{BALANCER_PORTS, SPARE_BALANCER_PORTS, View},
@@ -42,7 +45,7 @@ const TTL: u8 = 64;
 /// What has become of a check on this host.
 pub(super) enum Probe {
     Sent,
-    /// The host lacks the guest's device, or the proxy.
+    /// The host lacks the guest's device, or the proxy has yet to take it.
     Unsent,
     /// A connection from the balancer could not have come as far.
     Denied,
@@ -119,18 +122,18 @@ fn source_port(number: u32) -> u16 {
     BALANCER_PORTS.end + (number % PORTS) as u16
 }
 
-impl Executor {
+impl Monitors {
     /// `None` if the port is not active here.
     pub(super) fn send_probe(
         &mut self,
         member: ObjectRef,
         number: u32,
-        sink: &mut dyn Sink,
+        cx: &mut Context,
     ) -> Option<Probe> {
-        let check = self.monitors.checks.get(&member)?;
+        let check = self.checks.get(&member)?;
         let (target, protocol) = (check.target, check.monitor.protocol);
-        let local = self.ports.find(target.port).filter(|it| it.phase() == Phase::Active)?;
-        let is_admitted = self.view().of_port(local).is_ok_and(|view| {
+        let local = cx.ports.find(target.port).filter(|it| it.phase() == Phase::Active)?;
+        let is_admitted = cx.view().of_port(local).is_ok_and(|view| {
             let balancer =
                 view.tenant.balancers.as_ref().and_then(|it| it.balancer(target.balancer));
             balancer.is_some_and(|it| {
@@ -142,7 +145,6 @@ impl Executor {
         }
         // An emulated VM may answer without being attached.
         let (link, is_attached) = (target.link, local.attachment().guest().is_some());
-        let probe = |is_sent| Some(if is_sent { Probe::Sent } else { Probe::Unsent });
         if let Some(http) = check.monitor.http.as_deref().cloned() {
             if !is_attached {
                 return Some(Probe::Unsent);
@@ -152,7 +154,7 @@ impl Executor {
                 Ethernet { source: own_mac, destination: guest_mac, .. },
             ) = (target, link);
             let timeout = Duration::from_millis(check.timeout().0);
-            let sent = sink.check_http(Check {
+            let check = Check {
                 member,
                 number,
                 occupant: local.occupant(),
@@ -162,8 +164,9 @@ impl Executor {
                 own_mac,
                 http,
                 timeout,
-            });
-            return probe(sent.map_err(|reason| self.output.stats.drops.count(reason)).is_ok());
+            };
+            cx.effects.push(SideEffect::CheckHttp(check.into()));
+            return Some(Probe::Unsent);
         }
         let (destination, destination_port) = (target.called.ip(), target.called.port());
         let key = FlowKey {
@@ -173,17 +176,22 @@ impl Executor {
             destination,
             destination_port,
         };
-        self.output.deliver(target.port, &frame(link, key, TcpFlags::SYN, [number, 0]), sink);
+        cx.effects.push(SideEffect::ReportToVm(Reply {
+            port: target.port,
+            frame: frame(link, key, TcpFlags::SYN, [number, 0]).into(),
+        }));
         if protocol != protocol::TCP {
-            self.monitors.awaiting_guest.insert((target.port, member.id));
-            sightings::probe(local).inspect(|it| sink.probe_guest(target.port, it));
+            self.awaiting_guest.insert((target.port, member.id));
+            let probe =
+                sightings::probe(local).map(|it| Reply { port: target.port, frame: it.into() });
+            cx.effects.extend(probe.map(SideEffect::ProbeGuest));
         }
-        probe(is_attached)
+        Some(if is_attached { Probe::Sent } else { Probe::Unsent })
     }
 
     /// Reads a VM's frame for the checks that are under way. Returns whether it is only for them.
-    pub fn take_answer(&mut self, port: ObjectRef, frame: &Frame, sink: &mut dyn Sink) -> bool {
-        self.note_guest(port, frame);
+    pub fn take_answer(&mut self, port: ObjectRef, frame: &Frame, cx: &mut Context) -> bool {
+        self.note_guest(port, frame, cx);
         let Some((link, meta)) = frame.link.zip(frame.packet().map(|it| it.meta())) else {
             return false;
         };
@@ -194,20 +202,16 @@ impl Executor {
             return false;
         }
         let mut is_taken = false;
-        for member in self.monitors.members_at(port, key.destination, key.source_port) {
-            let check = self.monitors.checks.get(&member);
+        for member in self.members_at(port, key.destination, key.source_port) {
+            let check = self.checks.get(&member);
             let check = check.filter(|it| {
                 (it.monitor.protocol, it.target.called.ip()) == (key.protocol, key.source)
             });
             let Some(check @ &monitors::Check { target, .. }) = check else { continue };
             if CLIENT_PORTS.contains(&key.destination_port) {
-                let Some(local) = self.ports.find(port) else { return true };
                 // The proxy knows a conversation by its MACs too, and the guest may answer by way of a router.
-                let sent = sink.send_to_proxy(
-                    local.occupant(),
-                    [&target.link.reversed().to_bytes(), frame.payload()].concat(),
-                );
-                sent.unwrap_or_else(|reason| self.output.stats.drops.count(reason));
+                let frame = [&target.link.reversed().to_bytes(), frame.payload()].concat().into();
+                cx.effects.push(SideEffect::ToProxy(Reply { port, frame }));
                 return true;
             }
             match meta.transport {
@@ -220,16 +224,16 @@ impl Executor {
                             TcpFlags::RST,
                             [tcp.acknowledgement, 0],
                         );
-                        self.output.deliver(port, &reset, sink);
+                        cx.effects
+                            .push(SideEffect::ReportToVm(Reply { port, frame: reset.into() }));
                     }
-                    self.end_check(member, tcp.acknowledgement.wrapping_sub(1), is_open, sink);
+                    self.end_check(member, tcp.acknowledgement.wrapping_sub(1), is_open, cx);
                 }
                 transport => {
                     let mut numbers = check.running.iter().map(|it| it.number);
                     let number = numbers.rfind(|&it| source_port(it) == key.destination_port);
-                    number.inspect(|&it| {
-                        self.end_check(member, it, transport == Transport::Udp, sink)
-                    });
+                    number
+                        .inspect(|&it| self.end_check(member, it, transport == Transport::Udp, cx));
                 }
             }
             is_taken = true;
@@ -237,18 +241,18 @@ impl Executor {
         is_taken
     }
 
-    fn note_guest(&mut self, port: ObjectRef, frame: &Frame) {
+    fn note_guest(&mut self, port: ObjectRef, frame: &Frame, cx: &Context) {
         let own = (port, Id(0))..=(port, Id(u64::MAX));
-        let mac = || Some(self.ports.find(port)?.config.as_ref()?.mac);
-        let has_other_mac = || recovery::link_of_guest(self.ports.find(port)?, frame);
+        let mac = || Some(cx.ports.find(port)?.config.as_ref()?.mac);
+        let has_other_mac = || recovery::link_of_guest(cx.ports.find(port)?, frame);
         let is_guests =
             |_: &_| frame.link.map(|it| it.source) == mac() || has_other_mac().is_some();
-        for (_, id) in Vec::from_iter(self.monitors.awaiting_guest.extract_if(own, is_guests)) {
+        for (_, id) in Vec::from_iter(self.awaiting_guest.extract_if(own, is_guests)) {
             let member = ObjectRef { id, ..port };
-            let check = self.monitors.checks.get_mut(&member);
+            let check = self.checks.get_mut(&member);
             if let Some(latest) = check.and_then(|it| it.running.back_mut()) {
-                (latest.stage, latest.ends_at) = (Stage::Passing, self.now + ERROR_TIME);
-                self.monitors.reschedule(member);
+                (latest.stage, latest.ends_at) = (Stage::Passing, cx.now + ERROR_TIME);
+                self.reschedule(member);
             }
         }
     }

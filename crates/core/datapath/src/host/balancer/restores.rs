@@ -7,8 +7,11 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 
-use super::{limits::Holder, saved_bounds::SavedBounds};
-use crate::{conntrack::Found, host::executor::Executor};
+use super::{
+    limits::{Holder, Limits},
+    saved_bounds::SavedBounds,
+};
+use crate::{conntrack::Found, host::context::Context};
 
 #[derive(Debug, Default)]
 pub struct Restores {
@@ -60,22 +63,22 @@ impl Restores {
     }
 }
 
-impl Executor {
-    /// A member's connections go on only as far as its listener's limit has room.
-    pub(super) fn cut_uncounted(&mut self, holder @ (listener, member): Holder) -> Option<()> {
-        let host = self.view();
-        let (_, local) = host.holder(holder)?;
-        let view = host.of_port(local).ok()?;
-        let is_its = |Found { flow, .. }: &Found| {
-            flow.counts_as_open()
-                && !flow.is_expired(view.now)
-                && view
-                    .member_of(flow)
-                    .is_some_and(|it| (it.0.listener_id, it.1) == (listener.id, member))
-        };
-        for found in Vec::from_iter(self.flows.of_from(local.index(), 0).filter(is_its)) {
-            self.flows.update(&found, &found.flow.awaiting_room(self.now));
-        }
-        Some(())
+impl Limits {}
+
+/// A member's connections go on only as far as its listener's limit has room.
+pub(super) fn cut_uncounted(holder @ (listener, member): Holder, cx: &mut Context) -> Option<()> {
+    let host = cx.view();
+    let (_, local) = host.holder(holder)?;
+    let view = host.of_port(local).ok()?;
+    let is_its = |Found { flow, .. }: &Found| {
+        flow.counts_as_open()
+            && !flow.is_expired(view.now)
+            && view
+                .member_of(flow)
+                .is_some_and(|it| (it.0.listener_id, it.1) == (listener.id, member))
+    };
+    for found in Vec::from_iter(cx.flows.of_from(local.index(), 0).filter(is_its)) {
+        cx.flows.update(&found, &found.flow.awaiting_room(cx.now));
     }
+    Some(())
 }

@@ -15,8 +15,9 @@ use crate::{
         discovery::{Discovery, Kind},
         local::opaque,
         segment::{self, Traffic},
+        stage::StageView,
         verdict::{Action, SideEffect, Target, Verdict},
-        view::{Frame, HostView},
+        view::Frame,
     },
     pipeline::View,
     tables::RemoteEndpoint,
@@ -27,7 +28,7 @@ const NOT_FOR_IT: Verdict = Verdict::Local(None);
 
 /// `None` if the port gets it only with a [proof](super::proofs).
 pub fn decide(
-    host: &HostView,
+    host: &StageView,
     port: ObjectRef,
     frame: &Frame,
     effects: &mut Vec<SideEffect>,

@@ -183,7 +183,7 @@ impl Executor {
         frame: &Frame,
         effects: &mut Vec<SideEffect>,
     ) -> Verdict {
-        let verdict = match bridge::decide(&self.view(), port, frame, effects) {
+        let verdict = match bridge::decide(&self.stage(), port, frame, effects) {
             Ok(Some(verdict)) => verdict,
             Ok(None) => return self.deliver_if_paired(port, Medium::Wire, frame),
             Err(reason) => reason.into(),

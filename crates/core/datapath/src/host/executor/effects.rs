@@ -3,18 +3,19 @@
 use meshgate_model::{Generation, HostRef, ObjectRef, SplitMix, Version};
 
 use super::Executor;
-use crate::host::{
-    addresses::{AddressEvent, Review},
-    commit::{cut_flow, renew_flow},
-    gateways::Expectation,
-    queue::{Entry, Origin, Wait},
-    renewal, sightings,
-    verdict::{Reply, SideEffect, Target},
-};
 use crate::{
     Sink,
     conntrack::PortIndex,
     effects::{Effect, HostParts},
+    host::{
+        addresses::{AddressEvent, Review},
+        commit::{cut_flow, renew_flow},
+        gateways::Expectation,
+        meters::ListenerEvent,
+        queue::{Entry, Origin, Wait},
+        renewal, sightings,
+        verdict::{Reply, SideEffect, Target},
+    },
     migration::{self, Cursor, Holding, Message, Pull},
     ports::Event,
 };
@@ -105,7 +106,22 @@ impl Executor {
                 }
             }
             SideEffect::CheckGateway => self.check_gateway(sink),
-            SideEffect::Balancer(event) => self.balancer_event(event, sink),
+            SideEffect::Balancer(event) => self.with_balancer(sink, |it, cx| it.handle(event, cx)),
+            SideEffect::RefusedByLimit(listener) => {
+                self.count_listener(listener, ListenerEvent::Refused)
+            }
+            SideEffect::FoundRoom => self.cuts.note_room(),
+            SideEffect::CheckHttp(check) => self.check_http(*check, sink),
+            SideEffect::ProbeGuest(Reply { port, frame }) => sink.probe_guest(port, &frame),
+            SideEffect::CallGuest(index) => {
+                let local = self.ports.get(index);
+                if local.is_some_and(|it| it.attachment().should_probe(it.table(), *now)) {
+                    self.port_event(index, Event::Called, sink);
+                }
+            }
+            SideEffect::AskStore(request) => sink.ask_ranges(*request),
+            SideEffect::Retry(wait) => self.queues.retry_waiting_for(wait),
+            SideEffect::RetryFor(wait, port) => self.queues.retry_key(wait, port),
             SideEffect::Count(counter) => output.stats.count(counter),
         }
     }
@@ -181,7 +197,7 @@ impl Executor {
     pub fn port_event(&mut self, index: PortIndex, event: Event, sink: &mut dyn Sink) {
         let reconciled = self.ports.get(index).filter(|_| matches!(event, Event::Reconcile));
         let new_guest = reconciled.map(|it| it.id()).and_then(|it| self.follow_trunk(it, sink));
-        let uptime = self.uptime(self.now);
+        let uptime = self.waking.uptime(self.now);
         let Some(local) = self.ports.get_mut(index) else { return };
         let port = local.id();
         let may_call_out = matches!(event, Event::GuestArrived(_))

@@ -2,7 +2,22 @@
 //!
 //! This module decides nothing.
 
+/// As [`Executor::view`], but it leaves the features free to be changed.
+macro_rules! view {
+    ($executor:ident) => {
+        crate::host::view::HostView {
+            config: &$executor.config,
+            ports: &$executor.ports,
+            flows: &$executor.flows,
+            fragments: &$executor.fragments,
+            now: $executor.now,
+            waking: $executor.waking,
+        }
+    };
+}
+
 mod addresses;
+mod balancer;
 mod bridge;
 mod copies;
 mod effects;
@@ -23,8 +38,9 @@ use meshgate_wire::{
 use super::{
     addresses::Addresses,
     advertiser::Advertiser,
-    balancer::{Claims, Listeners, Monitors},
+    balancer::Balancer,
     bridge::{Echoes, Members, Proofs},
+    clock::Waking,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -38,6 +54,7 @@ use super::{
     recovery,
     segment::Replicator,
     sightings::Sightings,
+    stage::StageView,
     tunnel,
     verdict::{Action, Reply, SideEffect, Target, Verdict},
     view::{Frame, HostView},
@@ -73,10 +90,7 @@ pub struct Executor {
     pub meters: Meters,
     pub nonces: Nonces,
     pub now: Time,
-    /// Since when the clock has run without a restart or a pause.
-    pub awake_since: Time,
-    /// The machine's clock at that time.
-    pub uptime_on_waking: Time,
+    pub waking: Waking,
     fragments: Fragments,
     /// How many the present event has made.
     fragments_made: usize,
@@ -91,9 +105,7 @@ pub struct Executor {
     pub sightings: Sightings,
     pub reach: Reach,
     pub qos: Qos,
-    pub monitors: Monitors,
-    pub listeners: Listeners,
-    pub claims: Claims,
+    pub balancer: Balancer,
     pub cuts: super::cuts::Cuts,
     pub advertiser: Advertiser,
     /// No port needs to be reconciled before this.
@@ -110,7 +122,13 @@ enum Next {
 }
 
 impl Executor {
-    pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Time) -> Self {
+    pub fn new(
+        config: Config,
+        flows: FlowTable,
+        peers: Peers,
+        seed: u64,
+        (now, waking): (Time, Waking),
+    ) -> Self {
         Self {
             config,
             ports: LocalPorts::restore(&flows, seed),
@@ -122,8 +140,7 @@ impl Executor {
             meters: Meters::on_heap(seed),
             nonces: Nonces::new(seed),
             now,
-            awake_since: now,
-            uptime_on_waking: Time::ZERO,
+            waking,
             fragments: Fragments::new(seed),
             fragments_made: 0,
             renewals: Renewals::default(),
@@ -137,9 +154,7 @@ impl Executor {
             sightings: Sightings::default(),
             reach: Reach::default(),
             qos: Qos::default(),
-            monitors: Monitors::default(),
-            listeners: Listeners::default(),
-            claims: Claims::new(seed),
+            balancer: Balancer::new(seed),
             cuts: Default::default(),
             advertiser: Advertiser::default(),
             ports_due: now,
@@ -166,8 +181,9 @@ impl Executor {
         let config = self.config.freshness.due().min(self.advertiser.due());
         self.ports_due
             .min(self.addresses.due())
-            .min(self.monitors.due())
-            .min(self.claims.due)
+            .min(self.balancer.monitors.due())
+            .min(self.balancer.retry_due())
+            .min(self.balancer.claims.due)
             .min(self.cuts.due(&self.flows).max(self.now))
             .min(self.gateways.due())
             .min(config.max(self.now))
@@ -188,8 +204,12 @@ impl Executor {
             self.drain(sink);
         }
         self.run_cuts(sink);
-        self.run_claims(sink);
-        self.run_monitors(sink);
+        if self.now >= self.balancer.claims.due {
+            self.with_balancer(sink, |it, cx| it.claims.run(&mut it.monitors, cx));
+        }
+        self.with_balancer(sink, Balancer::retry);
+        self.with_balancer(sink, |it, cx| it.monitors.run(cx));
+        self.drain(sink);
         self.send_due_advertisements(sink);
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
@@ -338,14 +358,15 @@ impl Executor {
                     }
                     self.apply_side_effects(&mut effects, sink);
                 }
-                let is_answer = !self.monitors.is_empty() && self.take_answer(port, &frame, sink);
+                let is_answer = !self.balancer.monitors.is_empty()
+                    && self.with_balancer(sink, |it, cx| it.monitors.take_answer(port, &frame, cx));
                 let local = index.and_then(|index| self.ports.get(index));
                 // What even an overdue frame shows about its guest must not be lost.
                 match frame.packet().map(|packet| self.output.admission.check_early(port, packet)) {
                     Some(Err(reason)) => reason.into(),
                     _ if is_answer => Verdict::Local(None),
                     _ => egress::decide(
-                        &self.view(),
+                        &self.stage(),
                         port,
                         local,
                         (origin, came),
@@ -361,7 +382,7 @@ impl Executor {
             Entry::Port { ref header, from } => {
                 frame = self.parse(bytes);
                 let verdict =
-                    ingress::decide(&self.view(), header, (from, came), &frame, &mut effects);
+                    ingress::decide(&self.stage(), header, (from, came), &frame, &mut effects);
                 if header.kind == Kind::Replicated {
                     self.take_as_proof(verdict, &frame)
                 } else {
@@ -569,7 +590,7 @@ impl Executor {
         }
         let Some(flow) = changed else { return Ok(()) };
         if update.is_new() && flow.is_balanced_datagram() {
-            self.lease_new(update, &flow);
+            self.with_balancer(sink, |it, cx| it.claims.lease_new(update, &flow, cx));
         }
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
@@ -642,29 +663,22 @@ impl Executor {
         self.ports_due = self.ports_due.min(time);
     }
 
-    /// The machine's clock when the host's shows `now`.
-    pub fn uptime(&self, now: Time) -> Time {
-        self.uptime_on_waking + now.since(self.awake_since)
+    #[inline(always)]
+    pub fn view(&self) -> HostView<'_> {
+        view!(self)
     }
 
-    pub fn view(&self) -> HostView<'_> {
-        let Self { config, ports, flows, fragments, gateways, queues, now, .. } = self;
-        HostView {
-            config,
-            ports,
-            flows,
-            fragments,
+    #[inline(always)]
+    pub fn stage(&self) -> StageView<'_> {
+        let Self { gateways, queues, replicator, renewals, untranslated, balancer, .. } = self;
+        StageView {
+            host: self.view(),
             gateways,
             queues,
-            renewals: &self.renewals,
-            untranslated: &self.untranslated,
-            replicator: &self.replicator,
-            monitors: &self.monitors,
-            listeners: &self.listeners,
-            claims: &self.claims,
-            uptime_on_waking: self.uptime_on_waking,
-            now: *now,
-            awake_since: self.awake_since,
+            replicator,
+            renewals,
+            untranslated,
+            balancer,
         }
     }
 }

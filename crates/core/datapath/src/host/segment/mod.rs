@@ -24,6 +24,7 @@ use super::{
     commit::is_first_fragment,
     discovery::Discovery,
     local::{Request, arp},
+    stage::StageView,
     verdict::{SideEffect, Verdict},
     view::{Frame, HostView},
 };
@@ -53,7 +54,7 @@ impl Replication {
 
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
 #[inline]
-pub fn send(host: &HostView, request: &Request, effects: &mut Vec<SideEffect>) -> Option<Verdict> {
+pub fn send(host: &StageView, request: &Request, effects: &mut Vec<SideEffect>) -> Option<Verdict> {
     let packet = request.frame.packet();
     let is_plain = |packet: Ip<&[u8]>| !traffic::is_from_server(&packet);
     if !request.link.destination.is_group() && packet.is_some_and(is_plain) {
@@ -65,7 +66,11 @@ pub fn send(host: &HostView, request: &Request, effects: &mut Vec<SideEffect>) -
 
 /// For a unicast packet that the pipeline has found no port for. If nobody is known to have its MAC, that may be
 /// behind a port without port security. Those of other projects are only asked.
-pub fn flood(host: &HostView, request: &Request, effects: &mut Vec<SideEffect>) -> Option<Verdict> {
+pub fn flood(
+    host: &StageView,
+    request: &Request,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
     let Request { port, view, link, frame, .. } = *request;
     let (tenant, network, packet) = (view.tenant, view.port.network, frame.packet()?);
     if tenant.interfaces.with_mac(network, link.destination, packet.destination()).is_some()
@@ -118,7 +123,7 @@ pub fn learn_source(
     }
 }
 
-pub fn audience_of(host: &HostView, request: &Request) -> Result<Option<Audience>, DropReason> {
+pub fn audience_of(host: &StageView, request: &Request) -> Result<Option<Audience>, DropReason> {
     let Request { port, view, link, frame, .. } = *request;
     let (is_secured, traffic) = (view.port.port_security, Traffic::of(view, link, frame)?);
     let port_with =

@@ -1,0 +1,3 @@
+//! The calls of [`Host`](super::Host) that concern one feature each.
+
+mod balancers;

@@ -1,0 +1,31 @@
+//! What a stage may read.
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::packet::FlowKey;
+
+use super::{
+    balancer::Balancer, gateways::Gateways, queue::Queues, segment::Replicator, view::HostView,
+};
+use crate::recovery::Renewals;
+
+/// The host's tables, and the state of each feature that has a say in a verdict.
+#[derive(Clone, Copy)]
+pub struct StageView<'a> {
+    pub host: HostView<'a>,
+    pub gateways: &'a Gateways,
+    pub queues: &'a Queues,
+    pub replicator: &'a Replicator,
+    pub renewals: &'a Renewals,
+    /// The neighbours' sockets that forwarding ports have been told of in this event.
+    pub untranslated: &'a [(ObjectRef, FlowKey)],
+    pub balancer: &'a Balancer,
+}
+
+impl<'a> std::ops::Deref for StageView<'a> {
+    type Target = HostView<'a>;
+
+    #[inline(always)]
+    fn deref(&self) -> &HostView<'a> {
+        &self.host
+    }
+}
