@@ -37,7 +37,6 @@ use meshgate_wire::{
 
 use super::{
     addresses::Addresses,
-    advertiser::Advertiser,
     balancer::Balancer,
     bridge::{Echoes, Members, Proofs},
     clock::Waking,
@@ -46,6 +45,7 @@ use super::{
     egress,
     gateways::Gateways,
     ingress,
+    local::advertiser::Advertiser,
     meters::Meters,
     output::Output,
     qos::Qos,
@@ -210,7 +210,10 @@ impl Executor {
         self.with_balancer(sink, Balancer::retry);
         self.with_balancer(sink, |it, cx| it.monitors.run(cx));
         self.drain(sink);
-        self.send_due_advertisements(sink);
+        if self.now >= self.advertiser.due() {
+            let mut effects = self.advertiser.on_timer(&view!(self), self.output.admission.now());
+            self.apply_side_effects(&mut effects, sink);
+        }
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
             self.output.probe(&self.config, gateway, sink);
@@ -657,6 +660,10 @@ impl Executor {
         if let Err(reason) = self.queues.push(Work { entry, bytes, came: self.now }) {
             self.output.stats.drops.count(reason);
         }
+    }
+
+    pub fn review_advertisements(&mut self, tenant: TenantId) {
+        self.advertiser.review(&view!(self), tenant);
     }
 
     pub fn wake_ports_at(&mut self, time: Time) {

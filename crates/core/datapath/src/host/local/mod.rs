@@ -1,5 +1,6 @@
 //! What a host answers by itself. A service is one file here, and one arm in [`classify`].
 
+pub mod advertiser;
 pub mod arp;
 mod dhcp;
 pub mod dhcpv6;

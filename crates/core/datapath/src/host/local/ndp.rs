@@ -7,12 +7,11 @@ use std::net::{IpAddr, Ipv6Addr};
 use meshgate_model::Mac;
 use meshgate_wire::packet::{Ip, icmpv6};
 
-use super::{Request, Service, arp, neighbours, proxy};
+use super::{Request, Service, advertiser::advertisements, arp, neighbours, proxy};
 use crate::{
     DropReason,
     host::{
         addresses::Statement,
-        advertiser::advertisements,
         verdict::{SideEffect, Verdict},
     },
     pipeline::View,

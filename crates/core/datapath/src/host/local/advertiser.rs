@@ -6,15 +6,18 @@
 //! Whatever has ended is withdrawn as often, for as long as a guest could believe it. The network's config lists what
 //! its subnets and routers have ended, and the port's what its options have, so any host can do that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ipnet::IpNet;
 use meshgate_model::{ADVERTISED_SECONDS, Ipv6Mode, Mac, ObjectRef, Port, TenantId};
 
-use super::{Settings, executor::Executor};
+use super::dhcpv6::{dns_settings, dns_settings_with};
 use crate::{
-    Sink,
-    host::local::dhcpv6::{dns_settings, dns_settings_with},
+    host::{
+        Settings,
+        verdict::{Reply, SideEffect},
+        view::HostView,
+    },
     pipeline::View,
     ports::Phase,
     services::ndp::{DnsSettings, PrefixState, RouterAdvertisement},
@@ -185,34 +188,32 @@ impl Advertiser {
         let mut from_first = self.ports.range(ObjectRef { tenant, ..ObjectRef::default() }..);
         from_first.next().is_some_and(|(id, _)| id.tenant == tenant)
     }
-}
 
-impl Executor {
     /// Call it after each update to a tenant.
-    pub(super) fn review_advertisements(&mut self, tenant_id: TenantId) {
-        let tenant = self
+    pub fn review(&mut self, host: &HostView, tenant_id: TenantId) {
+        let tenant = host
             .config
             .tenant(tenant_id)
             .filter(|it| it.has_ipv6() || !it.former_subnets.is_empty());
-        if tenant.is_none() && !self.advertiser.has_port_of(tenant_id) {
+        if tenant.is_none() && !self.has_port_of(tenant_id) {
             return;
         }
-        for local in self.ports.iter().filter(|it| it.id().tenant == tenant_id) {
+        for local in host.ports.iter().filter(|it| it.id().tenant == tenant_id) {
             let (id, port) = (local.id(), local.config.as_ref());
             let current =
-                tenant.zip(port).map(|it| advertisements(it.0, (id, it.1), &self.config.settings));
+                tenant.zip(port).map(|it| advertisements(it.0, (id, it.1), &host.config.settings));
             let current = current.unwrap_or_default();
-            let is_listening = local.phase() == Phase::Active && self.view().of_port(local).is_ok();
-            let old = self.advertiser.ports.get(&id);
+            let is_listening = local.phase() == Phase::Active && host.of_port(local).is_ok();
+            let old = self.ports.get(&id);
             let has_former =
                 tenant.zip(port).is_some_and(|it| it.0.former_subnets.contains_key(&it.1.network));
             let is_same = |it: &Schedule| it.current == current && it.was_listening == is_listening;
             if old.map_or(current.is_empty() && !has_former, is_same) {
                 continue;
             }
-            let old = self.advertiser.ports.remove(&id);
+            let old = self.ports.remove(&id);
             let (told, mut former) = old.map(|it| (it.current, it.former)).unwrap_or_default();
-            let until = self.now + Millis(u64::from(ADVERTISED_SECONDS) * 1_000);
+            let until = host.now + Millis(u64::from(ADVERTISED_SECONDS) * 1_000);
             former.extend(told.into_iter().map(|it| (it, until)));
             former.retain(|it| !current.contains(&it.0));
             former.drain(..former.len().saturating_sub(MAX_FORMER));
@@ -220,44 +221,49 @@ impl Executor {
                 current,
                 former,
                 was_listening: is_listening,
-                due: self.now,
+                due: host.now,
                 gap: FIRST_GAP,
             };
-            self.advertiser.ports.insert(id, schedule);
-            self.advertiser.due = Some(self.now);
+            self.ports.insert(id, schedule);
+            self.due = Some(host.now);
         }
     }
 
-    /// Withdrawals come first, so that a guest ends up with the flags of a current one.
-    fn advertise(&mut self, id: ObjectRef, schedule: &Schedule, sink: &mut dyn Sink) {
-        let (host, settings) = (self.view(), &self.config.settings);
-        let Ok(view) = host.active_view(id) else { return };
-        let unix_time =
-            settings.clock_origin.map_or(0, |it| (it + self.output.admission.now()).as_secs());
-        let mut listed = of_former_subnets(id, &view, settings, unix_time);
-        listed.extend(of_former_options(&view, &schedule.current, settings, unix_time));
-        let former = listed.iter().chain(schedule.former.iter().map(|it| &it.0));
-        let mut all =
-            Vec::from_iter(former.filter_map(|it| withdrawal(&view, it, &schedule.current)));
-        all.dedup();
-        all.iter()
-            .chain(&schedule.current)
-            .for_each(|it| self.output.deliver(id, &it.to_frame(), sink));
-    }
-
-    pub(super) fn send_due_advertisements(&mut self, sink: &mut dyn Sink) {
-        if self.now < self.advertiser.due() {
-            return;
-        }
-        let mut ports = std::mem::take(&mut self.advertiser.ports);
-        ports.retain(|&id, _| self.ports.find(id).is_some());
-        let now = self.now;
-        for (&id, schedule) in ports.iter_mut().filter(|it| it.1.due <= now) {
-            schedule.former.retain(|it| self.now < it.1);
-            self.advertise(id, schedule, sink);
-            schedule.due = self.now + schedule.gap;
+    /// Call it when it is [due](Self::due). `uptime` is the machine's clock.
+    pub fn on_timer(&mut self, host: &HostView, uptime: Duration) -> Vec<SideEffect> {
+        self.ports.retain(|&id, _| host.ports.find(id).is_some());
+        let mut effects = Vec::new();
+        for (&port, schedule) in self.ports.iter_mut().filter(|it| it.1.due <= host.now) {
+            schedule.former.retain(|it| host.now < it.1);
+            for advertisement in due_now(host, port, schedule, uptime) {
+                effects.push(SideEffect::ReportToVm(Reply {
+                    port,
+                    frame: advertisement.to_frame().into(),
+                }));
+            }
+            schedule.due = host.now + schedule.gap;
             schedule.gap = Millis(schedule.gap.0 * 3).min(LONGEST_GAP);
         }
-        self.advertiser = Advertiser { due: ports.values().map(|it| it.due).min(), ports };
+        self.due = self.ports.values().map(|it| it.due).min();
+        effects
     }
+}
+
+/// Withdrawals come first, so that a guest ends up with the flags of a current one.
+fn due_now(
+    host: &HostView,
+    id: ObjectRef,
+    schedule: &Schedule,
+    uptime: Duration,
+) -> Vec<RouterAdvertisement> {
+    let settings = &host.config.settings;
+    let Ok(view) = host.active_view(id) else { return Vec::new() };
+    let unix_time = settings.clock_origin.map_or(0, |it| (it + uptime).as_secs());
+    let mut listed = of_former_subnets(id, &view, settings, unix_time);
+    listed.extend(of_former_options(&view, &schedule.current, settings, unix_time));
+    let former = listed.iter().chain(schedule.former.iter().map(|it| &it.0));
+    let mut all = Vec::from_iter(former.filter_map(|it| withdrawal(&view, it, &schedule.current)));
+    all.dedup();
+    all.extend_from_slice(&schedule.current);
+    all
 }
