@@ -1,3 +1,4 @@
 //! The calls of [`Host`](super::Host) that concern one feature each.
 
 mod balancers;
+mod qos;

@@ -11,7 +11,6 @@ mod probes;
 mod restores;
 mod returns;
 mod saved_bounds;
-mod trace;
 mod traffic;
 
 use std::collections::BTreeMap;

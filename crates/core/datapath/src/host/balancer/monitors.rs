@@ -151,6 +151,11 @@ impl Monitors {
         self.checks.is_empty()
     }
 
+    /// `None` if the member is not checked here. It has no verdict until its first check has ended.
+    pub fn verdict(&self, member: ObjectRef) -> Option<Option<bool>> {
+        self.checks.get(&member).map(|it| it.is_healthy)
+    }
+
     pub fn due(&self) -> Time {
         self.schedule.first().map_or(Time::NEVER, |it| it.0)
     }

@@ -34,7 +34,7 @@ impl<'a> HostView<'a> {
     }
 
     /// How many of a listener's connections a member has on this host.
-    pub(super) fn open_connections(&self, tenant: TenantId, service: Service, member: Id) -> u32 {
+    pub fn open_connections(&self, tenant: TenantId, service: Service, member: Id) -> u32 {
         let Some((member, id)) = service.member(member) else { return 0 };
         let Some(port_index) = self.ports.index_of(ObjectRef { tenant, id }) else { return 0 };
         let Service { balancer, listener, .. } = service;

@@ -24,6 +24,7 @@ mod effects;
 mod firewall_log;
 mod metering;
 mod peers;
+mod qos;
 mod trunks;
 
 use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
@@ -664,6 +665,10 @@ impl Executor {
 
     pub fn review_advertisements(&mut self, tenant: TenantId) {
         self.advertiser.review(&view!(self), tenant);
+    }
+
+    pub fn follow_policies(&mut self, tenant: TenantId) {
+        self.qos.follow(&view!(self), tenant);
     }
 
     pub fn wake_ports_at(&mut self, time: Time) {

@@ -1,5 +1,8 @@
 //! Explains what the pipeline would do with a made-up packet, and changes nothing.
 
+mod balancer;
+mod qos;
+
 use std::{net::IpAddr, time::Duration};
 
 use ipnet::IpNet;

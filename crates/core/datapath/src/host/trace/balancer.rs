@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 
 use meshgate_model::{Id, ObjectRef};
 
-use super::Monitors;
+use super::TraceLog;
 use crate::{
     DropReason,
-    host::{trace::TraceLog, view::HostView},
+    host::{balancer::Monitors, view::HostView},
     pipeline::{CtState, View},
 };
 
@@ -39,13 +39,13 @@ impl TraceLog {
 
     /// A chooser asks for this verdict before it sends a real packet.
     pub fn health(&mut self, monitors: &Monitors, member: ObjectRef) -> Result<(), DropReason> {
-        let Some(check) = monitors.checks.get(&member) else { return Ok(()) };
-        let detail = match check.is_healthy {
+        let Some(is_healthy) = monitors.verdict(member) else { return Ok(()) };
+        let detail = match is_healthy {
             Some(true) => "the member passes its checks",
             Some(false) => "the member fails its checks, so a real connection tries another",
             None => "the member's first check has not ended, so a real connection waits for that",
         };
         self.add("monitor", detail.to_owned(), Some(member.id));
-        if check.is_healthy == Some(true) { Ok(()) } else { Err(DropReason::NoMember) }
+        if is_healthy == Some(true) { Ok(()) } else { Err(DropReason::NoMember) }
     }
 }
