@@ -8,7 +8,6 @@ use meshgate_wire::{packet::FlowKey, tunnel::Header};
 
 use super::{
     queue::Wait,
-    stage::StageView,
     verdict::{SideEffect, Verdict},
     view::HostView,
 };
@@ -19,27 +18,45 @@ use crate::{
     ports::{LocalPort, Phase},
 };
 
-/// For a new translated flow of datagrams. Returns a verdict if it may not open yet.
-#[cold]
-pub fn check(
-    host: &StageView,
-    local: &LocalPort,
-    flow: &Flow,
-    effects: &mut Vec<SideEffect>,
-) -> Option<Verdict> {
-    let (port, key) = (local.id(), flow.original);
-    let vm = host.of_port(local).ok()?.neighbour_behind(flow)?;
-    let neighbour = ObjectRef { id: vm.id(), ..port };
-    if host.untranslated.contains(&(port, key)) || has_no_translation(host, neighbour, &key) {
-        return None;
+/// The neighbours' sockets that forwarding ports have been told of. An answer counts only within its own event.
+#[derive(Default)]
+pub struct Neighbours {
+    untranslated: Vec<(ObjectRef, FlowKey)>,
+}
+
+impl Neighbours {
+    pub fn note_untranslated(&mut self, port: ObjectRef, key: FlowKey) {
+        self.untranslated.push((port, key));
     }
-    let Some(to) = host.location(neighbour).filter(|it| Some(it.host.id) != host.config.id())
-    else {
-        return Some(DropReason::FlowCut.into());
-    };
-    let question = Message::AskTranslated { forwarder: port.id, connection: key.into() };
-    effects.push(SideEffect::Send(to.host, neighbour, question));
-    Some(Verdict::Defer(Wait::Neighbour(key.source_port), port, DropReason::FlowCut))
+
+    #[inline]
+    pub fn forget(&mut self) {
+        self.untranslated.clear();
+    }
+
+    /// For a new translated flow of datagrams. Returns a verdict if it may not open yet.
+    #[cold]
+    pub fn check(
+        &self,
+        host: &HostView,
+        local: &LocalPort,
+        flow: &Flow,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        let (port, key) = (local.id(), flow.original);
+        let vm = host.of_port(local).ok()?.neighbour_behind(flow)?;
+        let neighbour = ObjectRef { id: vm.id(), ..port };
+        if self.untranslated.contains(&(port, key)) || has_no_translation(host, neighbour, &key) {
+            return None;
+        }
+        let Some(to) = host.location(neighbour).filter(|it| Some(it.host.id) != host.config.id())
+        else {
+            return Some(DropReason::FlowCut.into());
+        };
+        let question = Message::AskTranslated { forwarder: port.id, connection: key.into() };
+        effects.push(SideEffect::Send(to.host, neighbour, question));
+        Some(Verdict::Defer(Wait::Neighbour(key.source_port), port, DropReason::FlowCut))
+    }
 }
 
 /// What the neighbour's host says. Any other answer is silence.

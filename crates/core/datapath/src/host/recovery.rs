@@ -12,7 +12,6 @@ use meshgate_wire::{
 };
 
 use super::{
-    neighbours,
     queue::Wait,
     renewal, sightings,
     stage::StageView,
@@ -167,7 +166,7 @@ pub fn after(
         && flow.belongs_to_run()
         && flow.is_translated_datagram()
         && host.now < local.knows_handed_back_from()
-        && let Some(verdict) = neighbours::check(host, local, flow, effects)
+        && let Some(verdict) = host.neighbours.check(host, local, flow, effects)
     {
         return Some(verdict);
     }
@@ -183,7 +182,8 @@ pub fn after(
         }
         Source::Peer(header) => {
             return renewal::request(
-                host,
+                host.renewals,
+                (host, host.gateways),
                 (header, local.life()),
                 ct_state,
                 || packet.transport(),

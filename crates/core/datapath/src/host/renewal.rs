@@ -8,17 +8,17 @@ use meshgate_wire::{
 };
 
 use super::{
-    executor::Executor,
+    gateways::Gateways,
     queue::Wait,
-    stage::StageView,
     verdict::{SideEffect, Verdict},
+    view::HostView,
 };
 use crate::{
-    DropReason, Sink,
+    DropReason,
     conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side, State},
     migration::Message,
     pipeline::CtState,
-    recovery::Translation,
+    recovery::{Renewals, Translation},
     time::Time,
 };
 
@@ -26,7 +26,8 @@ use crate::{
 /// for the answer.
 #[inline]
 pub fn request(
-    host: &StageView,
+    renewals: &Renewals,
+    (host, gateways): (&HostView, &Gateways),
     (header, life): (&Header, Life),
     ct_state: &CtState,
     transport: impl FnOnce() -> Transport,
@@ -46,17 +47,17 @@ pub fn request(
     }
     let translation = Translation { life, ..Translation::of(&flow)? };
     let is_new = matches!(ct_state, CtState::New(_));
-    let has_room = host.renewals.has_room(port.tenant, is_new);
+    let has_room = renewals.has_room(port.tenant, is_new);
     if is_new && !has_room {
         // It would count as recorded, and no gateway would know of it.
         return Some(DropReason::Overloaded.into());
     }
-    if is_new || has_room && !host.renewals.is_under_way(port, translation.key, host.now) {
+    if is_new || has_room && !renewals.is_under_way(port, translation.key, host.now) {
         effects.push(SideEffect::Renewing(port, translation.key));
         // The gateway that brought the packet is alive, and the usual one is known to hear this host.
         let sender = host.config.fleet.gateways.get(&header.sender);
         let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
-        let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
+        let usual = gateways.peek(host.now).filter(|&it| Some(it) != sender);
         let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
         effects.extend(sender.into_iter().chain(usual).map(send));
     }
@@ -85,33 +86,31 @@ pub fn note_answer(
     }
 }
 
-impl Executor {
-    /// For a translated flow of datagrams that has changed its state, or has had its timer restarted. With a copy at
-    /// a second gateway, it outlives the loss of this host's table together with either gateway.
-    /// The usual one is told only of the first answer, which has made it a stream.
-    #[inline(never)]
-    pub(super) fn copy_to_second_gateway(
-        &mut self,
-        flow: &Flow,
-        is_first_answer: bool,
-        sink: &mut dyn Sink,
-    ) -> Option<()> {
-        let is_stream = flow.state() == State::Established
-            && (flow.proto.is_stream() || !flow.is_short_service())
-            && !flow.is_from_last_life();
-        let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
-        let (usual, all) = (self.gateways.peek(self.now)?, &self.config.fleet.gateways);
-        let second = all.range(usual.id..).chain(all).find(|(id, _)| **id != usual.id);
-        let second = second.map(|(&id, &tunnel)| HostRef { id, tunnel });
-        let usual = (is_first_answer && flow.proto.is_stream()).then_some(usual);
-        let local = self.ports.get(flow.port_index)?;
-        let (port, Stamp { life, term }) = (local.id(), local.stamp(flow));
-        let message = Message::Keep { flow: Translation { life, ..copy }, term };
-        for to in second.into_iter().chain(usual) {
-            if self.renewals.copies.take(port.tenant, self.now) {
-                self.output.state_message(&self.config, to, port, &message, sink);
-            }
+/// For a translated flow of datagrams that has changed its state, or has had its timer restarted. With a copy at
+/// a second gateway, it outlives the loss of this host's table together with either gateway.
+/// The usual one is told only of the first answer, which has made it a stream.
+pub fn copy_to_second_gateway(
+    renewals: &mut Renewals,
+    (host, gateways): (&HostView, &Gateways),
+    flow: &Flow,
+    is_first_answer: bool,
+    effects: &mut Vec<SideEffect>,
+) -> Option<()> {
+    let is_stream = flow.state() == State::Established
+        && (flow.proto.is_stream() || !flow.is_short_service())
+        && !flow.is_from_last_life();
+    let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
+    let (usual, all) = (gateways.peek(host.now)?, &host.config.fleet.gateways);
+    let second = all.range(usual.id..).chain(all).find(|(id, _)| **id != usual.id);
+    let second = second.map(|(&id, &tunnel)| HostRef { id, tunnel });
+    let usual = (is_first_answer && flow.proto.is_stream()).then_some(usual);
+    let local = host.ports.get(flow.port_index)?;
+    let (port, Stamp { life, term }) = (local.id(), local.stamp(flow));
+    let message = Message::Keep { flow: Translation { life, ..copy }, term };
+    for to in second.into_iter().chain(usual) {
+        if renewals.copies.take(port.tenant, host.now) {
+            effects.push(SideEffect::Send(to, port, message.clone()));
         }
-        Some(())
     }
+    Some(())
 }

@@ -1,10 +1,8 @@
 //! What a stage may read.
 
-use meshgate_model::ObjectRef;
-use meshgate_wire::packet::FlowKey;
-
 use super::{
-    balancer::Balancer, gateways::Gateways, queue::Queues, segment::Replicator, view::HostView,
+    balancer::Balancer, gateways::Gateways, neighbours::Neighbours, queue::Queues,
+    segment::Replicator, view::HostView,
 };
 use crate::recovery::Renewals;
 
@@ -16,8 +14,7 @@ pub struct StageView<'a> {
     pub queues: &'a Queues,
     pub replicator: &'a Replicator,
     pub renewals: &'a Renewals,
-    /// The neighbours' sockets that forwarding ports have been told of in this event.
-    pub untranslated: &'a [(ObjectRef, FlowKey)],
+    pub neighbours: &'a Neighbours,
     pub balancer: &'a Balancer,
 }
 

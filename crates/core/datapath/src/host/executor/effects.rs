@@ -5,7 +5,7 @@ use meshgate_model::{Generation, HostRef, ObjectRef, SplitMix, Version};
 use super::Executor;
 use crate::{
     Sink,
-    conntrack::PortIndex,
+    conntrack::{Flow, PortIndex},
     effects::{Effect, HostParts},
     host::{
         addresses::{AddressEvent, Review},
@@ -71,7 +71,7 @@ impl Executor {
                 self.queues.retry_renewals(port, answer.0.key);
             }
             SideEffect::Untranslated(port, key) => {
-                self.untranslated.push((port, key));
+                self.neighbours.note_untranslated(port, key);
                 self.queues.retry_key(Wait::Neighbour(key.source_port), port);
             }
             SideEffect::LimitShare(tenant, limit, answer) => {
@@ -124,6 +124,26 @@ impl Executor {
             SideEffect::RetryFor(wait, port) => self.queues.retry_key(wait, port),
             SideEffect::Count(counter) => output.stats.count(counter),
         }
+    }
+
+    #[inline(never)]
+    pub(super) fn copy_to_second_gateway(
+        &mut self,
+        flow: &Flow,
+        is_first_answer: bool,
+        sink: &mut dyn Sink,
+    ) {
+        let (host, mut effects) =
+            ((&view!(self), &self.gateways), std::mem::take(&mut self.side_effects));
+        renewal::copy_to_second_gateway(
+            &mut self.renewals,
+            host,
+            flow,
+            is_first_answer,
+            &mut effects,
+        );
+        self.apply_side_effects(&mut effects, sink);
+        self.side_effects = effects;
     }
 
     fn check_gateway(&mut self, sink: &mut dyn Sink) {

@@ -48,6 +48,7 @@ use super::{
     ingress,
     local::advertiser::Advertiser,
     meters::Meters,
+    neighbours::Neighbours,
     output::Output,
     qos::Qos,
     queue::{Entry, Origin, Queues, Wait, Work},
@@ -96,7 +97,7 @@ pub struct Executor {
     /// How many the present event has made.
     fragments_made: usize,
     pub renewals: Renewals,
-    untranslated: Vec<(ObjectRef, meshgate_wire::packet::FlowKey)>,
+    neighbours: Neighbours,
     replicator: Replicator,
     members: Members,
     proofs: Proofs,
@@ -145,7 +146,7 @@ impl Executor {
             fragments: Fragments::new(seed),
             fragments_made: 0,
             renewals: Renewals::default(),
-            untranslated: Vec::new(),
+            neighbours: Neighbours::default(),
             replicator: Replicator::default(),
             members: Members::default(),
             proofs: Proofs::new(seed),
@@ -167,7 +168,7 @@ impl Executor {
     pub fn set_time(&mut self, now: Time, sink: &mut dyn Sink) {
         (self.now, self.fragments_made) = (self.now.max(now), 0);
         self.renewals.expire(self.now);
-        self.untranslated.clear();
+        self.neighbours.forget();
         for (entry, mut bytes, reason) in self.queues.take_expired(self.now) {
             self.output.stats.drops.count(reason);
             self.log_denial((&entry, &Frame::parse(&mut bytes)), reason, sink);
@@ -682,14 +683,14 @@ impl Executor {
 
     #[inline(always)]
     pub fn stage(&self) -> StageView<'_> {
-        let Self { gateways, queues, replicator, renewals, untranslated, balancer, .. } = self;
+        let Self { gateways, queues, replicator, renewals, neighbours, balancer, .. } = self;
         StageView {
             host: self.view(),
             gateways,
             queues,
             replicator,
             renewals,
-            untranslated,
+            neighbours,
             balancer,
         }
     }
