@@ -1,4 +1,5 @@
 //! The calls of [`Host`](super::Host) that concern one feature each.
 
 mod balancers;
+mod guests;
 mod qos;

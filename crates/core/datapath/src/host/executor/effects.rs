@@ -166,7 +166,7 @@ impl Executor {
         let report =
             asked.filter(|it| !is_known(it.run)).and_then(|it| sink.take_report(device, it.run));
         if let Some(run) = report {
-            for other in self.subports.on_device_of(device).into_iter().filter(|&it| it != port) {
+            for other in self.subports.beside(port) {
                 self.tell_port(other, Event::PastRun(run), sink);
             }
         }

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use meshgate_model::{ObjectRef, Run, Start};
 
-use super::Host;
 use crate::{
-    Arrival, Guest, Sink,
+    Arrival, Guest, Host, Sink,
     ports::{Event, Phase},
 };
 
@@ -59,6 +58,16 @@ impl Host {
         }
         self.executor.drain(sink);
         self.executor.ports.index_of(port).is_some()
+    }
+
+    /// Whose frame this is, if it has come from the device of `port`. A subport's loses its tag.
+    #[inline]
+    pub fn demultiplex<'a>(
+        &self,
+        port: ObjectRef,
+        frame: &'a mut [u8],
+    ) -> (ObjectRef, &'a mut [u8]) {
+        self.executor.subports.demultiplex(port, frame)
     }
 
     /// A frame from an emulated guest, which [attaches](Self::attach) with each. An empty frame only attaches.
