@@ -3,3 +3,4 @@
 mod balancers;
 mod guests;
 mod qos;
+mod wires;

@@ -1,4 +1,4 @@
-//! The stage for networks that are bridged to a physical one, the *wire*.
+//! Networks that are bridged to a physical one, the *wire*.
 //!
 //! The sender's host chooses one medium for each frame. Unicast between two ports' own MACs takes the tunnel.
 //! All else goes to the wire and to this host's other ports. A frame from the wire goes only to local
@@ -7,16 +7,14 @@
 mod echoes;
 mod members;
 mod proofs;
-mod receiver;
+mod switch;
 
 use std::net::IpAddr;
 
-pub use echoes::Echoes;
-pub use members::Members;
 use meshgate_model::{Id, Mac, ObjectRef};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
-pub use proofs::{Medium, Proofs};
-pub use receiver::{decide, is_group_query};
+pub use proofs::Medium;
+pub use switch::{Bridge, Flood, Joining, Route, ask_routers, flood, is_group_query, overhear};
 
 use super::{
     commit::FlowUpdate,
@@ -50,7 +48,7 @@ fn is_between_ports(view: &View, link: Ethernet) -> bool {
 }
 
 /// The bound port that the config gives a MAC to. Hosts must agree on the medium, so what one has learnt does not count.
-fn port_with(view: &View, mac: Mac) -> Option<Id> {
+pub fn port_with(view: &View, mac: Mac) -> Option<Id> {
     let ports = &view.tenant.ports;
     let owner = ports.owner_of_mac(view.port.network, mac)?.id();
     ports.has_own_mac(owner, mac).then_some(owner)

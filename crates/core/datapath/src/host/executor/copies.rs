@@ -9,6 +9,7 @@ use super::Executor;
 use crate::{
     Counter, DropReason, Sink,
     host::{
+        bridge,
         queue::{Entry, Work},
         segment::{Replica, Replication},
         verdict::SideEffect,
@@ -22,8 +23,10 @@ impl Executor {
         frame: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
-        self.replicate_on_wire(replication, frame, sink)
-            .unwrap_or_else(|| self.replicate_by_tunnel(replication, frame, sink))
+        match bridge::flood(&self.view(), replication, frame).transpose()? {
+            Some(flood) => self.replicate_on_wire((replication, flood), frame, sink),
+            None => self.replicate_by_tunnel(replication, frame, sink),
+        }
     }
 
     pub(super) fn replicate_by_tunnel(

@@ -101,7 +101,7 @@ impl Executor {
                 }
             }
             SideEffect::ToWire(port, frame) => {
-                if let Some(wire) = self.members.wire_of(port) {
+                if let Some(wire) = self.bridge.members.wire_of(port) {
                     self.emit(&Target::Wire(wire, port), &frame, sink);
                 }
             }

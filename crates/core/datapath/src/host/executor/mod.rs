@@ -39,7 +39,7 @@ use meshgate_wire::{
 use super::{
     addresses::Addresses,
     balancer::Balancer,
-    bridge::{Echoes, Members, Proofs},
+    bridge::Bridge,
     clock::Waking,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
@@ -100,9 +100,7 @@ pub struct Executor {
     pub renewals: Renewals,
     neighbours: Neighbours,
     replicator: Replicator,
-    members: Members,
-    proofs: Proofs,
-    echoes: Echoes,
+    pub bridge: Bridge,
     pub subports: Subports,
     pub addresses: Addresses,
     pub sightings: Sightings,
@@ -149,9 +147,7 @@ impl Executor {
             renewals: Renewals::default(),
             neighbours: Neighbours::default(),
             replicator: Replicator::default(),
-            members: Members::default(),
-            proofs: Proofs::new(seed),
-            echoes: Echoes::new(seed),
+            bridge: Bridge::new(seed),
             subports: Subports::default(),
             addresses: Addresses::default(),
             sightings: Sightings::default(),
@@ -390,7 +386,7 @@ impl Executor {
                 let verdict =
                     ingress::decide(&self.stage(), header, (from, came), &frame, &mut effects);
                 if header.kind == Kind::Replicated {
-                    self.take_as_proof(verdict, &frame)
+                    self.bridge.take_as_proof(&view!(self), verdict, &frame)
                 } else {
                     verdict
                 }

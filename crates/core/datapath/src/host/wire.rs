@@ -3,24 +3,20 @@
 use std::net::IpAddr;
 
 use meshgate_model::{Direction, Id, ObjectRef, Project, has_link_scope};
-use meshgate_wire::packet::{Ethernet, Ip, Transport};
+use meshgate_wire::packet::Ethernet;
 
-use super::{port_with, verdict};
+use super::{
+    addresses::AddressEvent,
+    bridge::{is_group_query, port_with, verdict},
+    discovery::{Discovery, Kind},
+    local::opaque,
+    segment::{self, Traffic},
+    stage::StageView,
+    verdict::{Action, SideEffect, Target, Verdict},
+    view::Frame,
+};
 use crate::{
-    DropReason,
-    conntrack::Side,
-    fragments::Datagram,
-    host::{
-        addresses::AddressEvent,
-        discovery::{Discovery, Kind},
-        local::opaque,
-        segment::{self, Traffic},
-        stage::StageView,
-        verdict::{Action, SideEffect, Target, Verdict},
-        view::Frame,
-    },
-    pipeline::View,
-    tables::RemoteEndpoint,
+    DropReason, conntrack::Side, fragments::Datagram, pipeline::View, tables::RemoteEndpoint,
 };
 
 /// Most of what a wire carries is for others, which counts as no drop.
@@ -108,19 +104,6 @@ pub fn decide(
     } else {
         NOT_FOR_IT
     }))
-}
-
-/// A switch that snoops stops sending a multicast group to a guest that does not answer these.
-pub fn is_group_query(packet: Ip<&[u8]>) -> bool {
-    const IGMP: u8 = 2;
-    const IGMP_QUERY: u8 = 0x11;
-    const MLD_QUERY: u8 = 130;
-    match packet.transport() {
-        Transport::Other => {
-            packet.key().protocol == IGMP && packet.payload().first() == Some(&IGMP_QUERY)
-        }
-        transport => matches!(transport, Transport::Icmp { kind: MLD_QUERY, .. }),
-    }
 }
 
 /// The one port that a unicast is for.
