@@ -44,6 +44,7 @@ use super::{
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
+    firewall_log::has_logs,
     gateways::Gateways,
     ingress,
     local::advertiser::Advertiser,
@@ -587,7 +588,7 @@ impl Executor {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
         }
-        if self.has_logs(port) {
+        if has_logs(&self.config, port) {
             self.log_acceptance(update, &packet.meta(), sink);
         }
         let Some(flow) = changed else { return Ok(()) };
