@@ -22,7 +22,6 @@ mod bridge;
 mod copies;
 mod effects;
 mod firewall_log;
-mod metering;
 mod peers;
 mod qos;
 mod trunks;
@@ -48,6 +47,7 @@ use super::{
     gateways::Gateways,
     ingress,
     local::advertiser::Advertiser,
+    metering::Metering,
     meters::Meters,
     neighbours::Neighbours,
     output::Output,
@@ -425,7 +425,7 @@ impl Executor {
                 let Some((update, rewrite)) = flow else {
                     self.choose_gateway(target)?;
                     if let Target::Vm(to) = *target {
-                        self.meter_delivery(to.port(), entry, bytes);
+                        self.metering().count_delivery(to.port(), entry, bytes);
                     }
                     self.emit(target, bytes, sink);
                     return Ok(Next::Done);
@@ -442,9 +442,9 @@ impl Executor {
                 let number = update.number(view, (&self.config, &mut self.fragments), self.now);
                 self.commit(update, (view, number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
-                let scope = self.scope_on_arrival(update.port, entry, packet);
+                let scope = self.metering().scope_on_arrival(update.port, entry, packet);
                 rewrite.translate(packet, update.side, &update.ct_state);
-                self.meter(update, (scope, target), packet);
+                self.metering().count(update, (scope, target), packet);
                 let length = ETHERNET_BYTES + packet.bytes().len();
                 let mut next = Next::Done;
                 rewrite.emit(&mut bytes[..length], |piece| match *target {
@@ -470,7 +470,7 @@ impl Executor {
             Verdict::Local(None) => {}
             Verdict::Replicate(replication) => {
                 self.replicate(replication, bytes, sink)?;
-                self.meter_copy(replication.port, Side::Vm, bytes);
+                self.metering().count_copy(replication.port, Side::Vm, bytes);
             }
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
                 if came == self.now
@@ -668,6 +668,12 @@ impl Executor {
 
     pub fn follow_policies(&mut self, tenant: TenantId) {
         self.qos.follow(&view!(self), tenant);
+    }
+
+    #[inline(always)]
+    fn metering(&mut self) -> Metering<'_> {
+        let Self { meters, config, ports, output, .. } = self;
+        Metering { meters, config, ports, admission: &output.admission }
     }
 
     pub fn wake_ports_at(&mut self, time: Time) {

@@ -10,16 +10,33 @@ use meshgate_wire::{
     tunnel::End,
 };
 
-use super::Executor;
+use super::{
+    commit::FlowUpdate,
+    config::Config,
+    meters::{Meters, outside},
+    queue::Entry,
+    verdict::Target,
+    view::Frame,
+};
 use crate::{
     conntrack::{PortIndex, Side},
-    host::{commit::FlowUpdate, meters::outside, queue::Entry, verdict::Target, view::Frame},
+    overload::Admission,
+    ports::LocalPorts,
 };
 
-impl Executor {
+/// The meters, with all that says which of them a packet counts on.
+pub struct Metering<'a> {
+    pub meters: &'a mut Meters,
+    pub config: &'a Config,
+    pub ports: &'a LocalPorts,
+    /// It has the time, and the tail of the packet in hand.
+    pub admission: &'a Admission,
+}
+
+impl Metering<'_> {
     /// The scope of a port's packet that is not yet translated, unless it is for the outside.
     #[inline(always)]
-    pub(super) fn scope_on_arrival(
+    pub fn scope_on_arrival(
         &self,
         port: ObjectRef,
         entry: &Entry,
@@ -48,7 +65,7 @@ impl Executor {
 
     /// Counts a packet that a port has accepted, and that has been translated.
     #[inline(always)]
-    pub(super) fn meter(
+    pub fn count(
         &mut self,
         update: &FlowUpdate,
         (arrival, target): (Scope, &Target),
@@ -61,26 +78,26 @@ impl Executor {
             Target::Wire(..) => (self.scope_on_wire(update.port, packet.source()), Side::Vm),
             _ => (arrival, update.side),
         };
-        let size = (packet.bytes().len(), self.output.admission.tail());
+        let size = (packet.bytes().len(), self.admission.tail());
         self.count_on_meter((update.port, update.port_index), way, size);
     }
 
     /// Counts a frame that a port gets without a flow: a copy, or any from the wire if it has no port security.
-    pub(super) fn meter_delivery(&mut self, port: ObjectRef, entry: &Entry, bytes: &mut [u8]) {
+    pub fn count_delivery(&mut self, port: ObjectRef, entry: &Entry, bytes: &mut [u8]) {
         let frame = Frame::parse(bytes);
         let is_unicast = frame.link.is_some_and(|it| !it.destination.is_group());
         match (entry, frame.packet(), self.ports.index_of(port)) {
             (Entry::Wire { .. }, Some(packet), Some(index)) if is_unicast => {
                 let way = (self.scope_on_wire(port, packet.destination()), Side::Peer);
-                let size = (packet.bytes().len(), self.output.admission.tail());
+                let size = (packet.bytes().len(), self.admission.tail());
                 self.count_on_meter((port, index), way, size);
             }
-            _ => self.meter_copy(port, Side::Peer, bytes),
+            _ => self.count_copy(port, Side::Peer, bytes),
         }
     }
 
     /// Counts an IP packet that is copied within its network, also in a guest's own VLAN: once for its sender, and once for each receiver.
-    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, bytes: &[u8]) {
+    pub fn count_copy(&mut self, port: ObjectRef, sender: Side, bytes: &[u8]) {
         let Some(index) = self.ports.index_of(port) else { return };
         let Some((ether_type, start)) = vlan::payload(bytes) else { return };
         let Ok(packet) = Ip::parse(ether_type, &bytes[start..]) else { return };
@@ -99,6 +116,6 @@ impl Executor {
             let project = self.ports.get(index)?.config.as_ref()?.project();
             Some(project.guest().unwrap_or(port.tenant))
         };
-        self.meters.count((port, index), way, size, self.output.admission.now(), payer);
+        self.meters.count((port, index), way, size, self.admission.now(), payer);
     }
 }
