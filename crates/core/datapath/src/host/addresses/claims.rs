@@ -10,7 +10,7 @@ use super::{Addresses, Parts, PortState, Review, Statement, candidacy::Candidacy
 use crate::{
     Counter, DropReason,
     claim_file::WITHDRAWN,
-    host::output::Hint,
+    host::{hints::Hint, verdict::SideEffect},
     tables::{Holder, Ports},
     time::Time,
 };
@@ -31,7 +31,7 @@ impl PortState {
     fn take_over(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) -> bool {
         let is_taken = self.pay_for_news(host) && add_claim(port, statement, host);
         if is_taken {
-            host.output.stats.count(Counter::AddressesClaimed);
+            host.effects.push(SideEffect::Count(Counter::AddressesClaimed));
             self.candidacy(statement.address, statement.mac, host.now).win(host.now);
         }
         is_taken
@@ -43,7 +43,7 @@ fn add_claim(port: ObjectRef, statement: Statement, host: &mut Parts) -> bool {
     let Statement { address, mac, is_announcement } = statement;
     let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return false };
     // With the time in its number, it also outranks the earlier claims that this host has missed.
-    let unix_time = host.config.settings.clock_origin.map(|it| it + host.output.admission.now());
+    let unix_time = host.config.settings.clock_origin.map(|it| it + host.uptime);
     let time = unix_time.map_or(0, |it| it.as_millis() as u64);
     let number = tenant.ports.next_number(port.id, address, mac).max(time);
     let last_announced = tenant.ports.claim_of(port.id, address).map_or(0, |it| it.announced);
@@ -51,7 +51,7 @@ fn add_claim(port: ObjectRef, statement: Statement, host: &mut Parts) -> bool {
     let claim = AddressClaim { address, mac, number, announced };
     let is_added = host.config.claims.add(port, claim, &mut tenant.ports);
     if !is_added {
-        host.output.stats.drops.count(DropReason::TableFull);
+        host.effects.push(SideEffect::CountDrop(DropReason::TableFull));
     }
     is_added
 }
@@ -128,7 +128,7 @@ impl Addresses {
             candidacy.begin_contest(now);
             candidacy.hear_own_guest();
             if is_claim {
-                host.output.stats.drops.count(DropReason::ClaimDamped);
+                host.effects.push(SideEffect::CountDrop(DropReason::ClaimDamped));
             }
         }
         self.set_timer(port);
@@ -180,9 +180,9 @@ impl Addresses {
             host.config.provisional.note_claims(port, host.now);
         }
         if let Some((holder, message)) = later {
-            host.output.rate_limited(Hint::Outranked(from.id, holder), host.now, |output| {
-                output.state_message(host.config, from, holder, &message, host.sink);
-            });
+            if host.hints.take(Hint::Outranked(from.id, holder), host.now) {
+                host.send(from, holder, &message);
+            }
         }
         self.review(port, Review::Claims, host);
         self.follow(port.tenant, host);
@@ -207,7 +207,7 @@ impl Addresses {
             }
         }
         if !moved.is_empty() {
-            host.queues.retry_unaddressed(tenant);
+            host.effects.push(SideEffect::RetryUnaddressed(tenant));
         }
     }
 

@@ -28,7 +28,7 @@ use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, TenantId, TokenB
 pub use parts::Parts;
 
 use self::candidacy::{Candidacy, ROUND, SILENT_ROUNDS};
-use super::discovery::Discovery;
+use super::{discovery::Discovery, verdict::SideEffect};
 use crate::{
     DropReason,
     migration::Message,
@@ -182,7 +182,7 @@ impl PortState {
     fn pay_for_news(&mut self, host: &mut Parts) -> bool {
         let is_paid = self.news.take(1, NEWS_PER_S, NEWS_BURST, Duration::from_millis(host.now.0));
         if !is_paid {
-            host.output.stats.drops.count(DropReason::ClaimDamped);
+            host.effects.push(SideEffect::CountDrop(DropReason::ClaimDamped));
         }
         is_paid
     }
@@ -336,8 +336,8 @@ impl Addresses {
         }
         self.sweep_at = self.sweep_at.min(host.now + SWEEP_GAP);
         // Two of a guest's waiting questions would otherwise wake each other without end.
-        if !(host.queues.is_draining && host.network_of_guest(port).is_some()) {
-            host.queues.retry_unaddressed(port.tenant);
+        if !(host.is_draining && host.network_of_guest(port).is_some()) {
+            host.effects.push(SideEffect::RetryUnaddressed(port.tenant));
         }
         // Until now, the host has answered for a subnet's first hop itself.
         let is_first_hop = |it: &Tenant| it.is_first_hop(network, address);

@@ -8,12 +8,10 @@ use meshgate_model::{
 
 use super::PROBE_MAC;
 use crate::{
-    Sink,
     host::{
         config::Config,
-        output::{Hint, Output},
-        queue::Queues,
-        segment::Replicator,
+        hints::{Hint, Hints},
+        verdict::{Reply, SideEffect},
     },
     migration::Message,
     ports::{LocalPorts, Phase},
@@ -28,14 +26,17 @@ const CLAIMS_PER_MESSAGE: usize = 24;
 /// So many hosts are asked about a silent holder at a time, in a cloud without gateways.
 const WITNESSES: usize = 16;
 
+/// What [`Addresses`](super::Addresses) may touch besides its own state. It asks for all else by a [`SideEffect`].
 pub struct Parts<'a> {
     pub config: &'a mut Config,
     pub ports: &'a LocalPorts,
-    pub output: &'a mut Output,
-    pub replicator: &'a mut Replicator,
-    pub queues: &'a mut Queues,
-    pub sink: &'a mut dyn Sink,
+    pub hints: &'a mut Hints,
     pub now: Time,
+    /// The machine's clock.
+    pub uptime: std::time::Duration,
+    /// The packet in hand is from the work queue.
+    pub is_draining: bool,
+    pub effects: &'a mut Vec<SideEffect>,
 }
 
 fn announcement(address: IpAddr, mac: Mac) -> Vec<u8> {
@@ -67,26 +68,26 @@ impl Parts<'_> {
         all.filter(|&it| self.network_of_guest(it) == Some(network)).collect()
     }
 
+    pub(super) fn deliver(&mut self, port: ObjectRef, frame: Vec<u8>) {
+        self.effects.push(SideEffect::ReportToVm(Reply { port, frame: frame.into() }));
+    }
+
     /// Corrects a guest's cache of neighbours.
     pub(super) fn announce(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
-        self.output.deliver(guest, &announcement(address, mac), self.sink);
+        self.deliver(guest, announcement(address, mac));
     }
 
     /// The same for the machines on a guest's wire, if it has one.
     pub(super) fn announce_on_wire(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
         let place = self.config.tenant(guest.tenant).zip(self.network_of_guest(guest));
-        if let Some(wire) = place.and_then(|(tenant, network)| tenant.wire(network))
-            && let Err(reason) = self.sink.send_to_wire(wire, &announcement(address, mac))
-        {
-            self.output.stats.drops.count(reason);
+        if let Some(wire) = place.and_then(|(tenant, network)| tenant.wire(network)) {
+            self.effects.push(SideEffect::AnnounceOnWire(wire, announcement(address, mac)));
         }
     }
 
     /// Whether a port or a network has not just been asked for an address.
     pub(super) fn may_ask(&mut self, whom: ObjectRef, address: IpAddr) -> bool {
-        let mut may_ask = false;
-        self.output.rate_limited(Hint::WhoHas(whom, address), self.now, |_| may_ask = true);
-        may_ask
+        self.hints.take(Hint::WhoHas(whom, address), self.now)
     }
 
     /// Asks a guest whether it has an address. It learns nothing of use from the question.
@@ -97,11 +98,11 @@ impl Parts<'_> {
             }
             IpAddr::V6(it) => ndp::solicitation((PROBE_MAC, PROBE_MAC.link_local()), it),
         };
-        self.output.deliver(guest, &frame, self.sink);
+        self.deliver(guest, frame);
     }
 
     pub(super) fn send(&mut self, to: HostRef, about: ObjectRef, message: &Message) {
-        self.output.state_message(self.config, to, about, message, self.sink);
+        self.effects.push(SideEffect::Send(to, about, message.clone()));
     }
 
     /// Sends a message about each of those ports to its host, unless that is this one. `payer` is charged.
@@ -113,11 +114,7 @@ impl Parts<'_> {
     ) {
         let own = self.config.id().and_then(|me| self.config.hosts.slot_of(me));
         receivers.retain(|it| Some(it.host) != own);
-        if let Err(reason) =
-            self.replicator.push_message(payer, receivers, message, self.output.admission.now())
-        {
-            self.output.stats.drops.count(reason);
-        }
+        self.effects.push(SideEffect::SendToEach(payer, receivers, message));
     }
 
     /// Every host of a tenant may route to any of its networks, so all of them are told.
@@ -129,13 +126,7 @@ impl Parts<'_> {
 
     pub(super) fn tell_gateways(&mut self, about: ObjectRef, message: &Message) {
         for (&id, &tunnel) in &self.config.fleet.gateways {
-            self.output.state_message(
-                self.config,
-                HostRef { id, tunnel },
-                about,
-                message,
-                self.sink,
-            );
+            self.effects.push(SideEffect::Send(HostRef { id, tunnel }, about, message.clone()));
         }
     }
 
@@ -163,10 +154,11 @@ impl Parts<'_> {
 
     pub(super) fn save(&mut self, port: ObjectRef, claim: AddressClaim) {
         let seen = self.config.tenant(port.tenant).map(|it| it.version).unwrap_or_default();
-        self.sink.ask_ranges(RangeRequest {
+        let request = RangeRequest {
             claim: Some(claim),
             ..RangeRequest::about(port, Generation::NONE, seen)
-        });
+        };
+        self.effects.push(SideEffect::AskStore(request.into()));
     }
 }
 

@@ -23,7 +23,7 @@ pub(super) fn seek_router(port: ObjectRef, mac: Mac, host: &mut Parts) -> Option
         let mut frame = Ethernet::ipv4(super::PROBE_MAC, mac).to_bytes().to_vec();
         IpHeader { source, destination: NOWHERE, protocol: protocol::UDP, ttl: 1 }
             .write(&mut frame, &[&[0, 9, 0, 9, 0, 0, 0, 0]]);
-        host.output.deliver(port, &frame, host.sink);
+        host.deliver(port, frame);
     }
     Some(())
 }

@@ -1,4 +1,4 @@
-//! Lends [`Addresses`] the parts of the host that it works with.
+//! Lends [`Addresses`] the parts of the host that it works with, and carries out what it asks for.
 
 use meshgate_model::{ObjectRef, TenantId};
 
@@ -15,26 +15,33 @@ impl Executor {
         event: AddressEvent,
         sink: &mut dyn Sink,
     ) {
-        let (addresses, mut parts) = self.address_parts(sink);
-        addresses.handle(port, event, &mut parts);
+        self.with_addresses(sink, |it, parts| it.handle(port, event, parts));
     }
 
     /// Call it after a change to a tenant's tables.
     pub fn follow_addresses(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
-        let (addresses, mut parts) = self.address_parts(sink);
-        addresses.follow(tenant, &mut parts);
+        self.with_addresses(sink, |it, parts| it.follow(tenant, parts));
     }
 
     pub(super) fn poll_addresses(&mut self, sink: &mut dyn Sink) {
         if self.now >= self.addresses.due() {
-            let (addresses, mut parts) = self.address_parts(sink);
-            addresses.on_timer(&mut parts);
+            self.with_addresses(sink, |it, parts| it.on_timer(parts));
             self.drain(sink);
         }
     }
 
-    fn address_parts<'a>(&'a mut self, sink: &'a mut dyn Sink) -> (&'a mut Addresses, Parts<'a>) {
-        let Self { addresses, config, ports, output, replicator, queues, now, .. } = self;
-        (addresses, Parts { config, ports, output, replicator, queues, sink, now: *now })
+    fn with_addresses(
+        &mut self,
+        sink: &mut dyn Sink,
+        act: impl FnOnce(&mut Addresses, &mut Parts),
+    ) {
+        let Self { config, ports, output, now, .. } = self;
+        let (hints, uptime, effects) = (&mut output.hints, output.admission.now(), &mut Vec::new());
+        let is_draining = self.queues.is_draining;
+        act(
+            &mut self.addresses,
+            &mut Parts { config, ports, hints, now: *now, uptime, is_draining, effects },
+        );
+        self.apply_side_effects(effects, sink);
     }
 }

@@ -55,9 +55,9 @@ impl Executor {
             }
             SideEffect::Want(tenant, what) => output.want(tenant, what, *now, sink),
             SideEffect::Hint(hint, to, port, message) => {
-                output.rate_limited(hint, *now, |output| {
+                if output.hints.take(hint, *now) {
                     output.state_message(config, to, port, &message, sink);
-                })
+                }
             }
             SideEffect::Send(to, port, message) => {
                 output.state_message(config, to, port, &message, sink)
@@ -123,6 +123,17 @@ impl Executor {
             SideEffect::Retry(wait) => self.queues.retry_waiting_for(wait),
             SideEffect::RetryFor(wait, port) => self.queues.retry_key(wait, port),
             SideEffect::Count(counter) => output.stats.count(counter),
+            SideEffect::RetryUnaddressed(tenant) => self.queues.retry_unaddressed(tenant),
+            SideEffect::SendToEach(payer, receivers, message) => {
+                let queued =
+                    self.replicator.push_message(payer, receivers, message, output.admission.now());
+                queued.unwrap_or_else(|reason| output.stats.drops.count(reason));
+            }
+            SideEffect::AnnounceOnWire(wire, frame) => {
+                sink.send_to_wire(wire, &frame)
+                    .unwrap_or_else(|reason| output.stats.drops.count(reason));
+            }
+            SideEffect::CountDrop(reason) => output.stats.drops.count(reason),
         }
     }
 

@@ -4,14 +4,14 @@ use meshgate_model::{HostRef, ObjectRef, TenantId};
 use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf};
 
 use super::Executor;
-use crate::host::{
-    control,
-    queue::{Entry, Wait},
-    tunnel,
-    verdict::{SideEffect, Verdict},
-};
 use crate::{
     DropReason, Sink,
+    host::{
+        control,
+        queue::{Entry, Wait},
+        tunnel,
+        verdict::{SideEffect, Verdict},
+    },
     overload::Lag,
     tunnel::{Opened, Taken},
 };

@@ -3,8 +3,10 @@
 use std::net::Ipv4Addr;
 
 use meshgate_model::{Mac, ObjectRef, Port, Subnet};
-use meshgate_wire::packet::{Ip, Ipv4};
-use meshgate_wire::proxy::{RESOLVER, is_service_address};
+use meshgate_wire::{
+    packet::{Ip, Ipv4},
+    proxy::{RESOLVER, is_service_address},
+};
 
 use super::{Request, Service, arp, build};
 use crate::{

@@ -1,15 +1,15 @@
 //! Sends ICMP in the routers' name.
 
-use super::build;
 use std::net::IpAddr;
 
 use meshgate_model::{Id, Mac, ObjectRef};
 use meshgate_wire::packet::{Ethernet, Ip, Transport};
 
-use crate::host::verdict::{Reply, Verdict};
+use super::build;
 use crate::{
     DropReason,
     balancer::link_to,
+    host::verdict::{Reply, Verdict},
     services::{self, IcmpError},
 };
 
