@@ -27,8 +27,14 @@ pub struct Sightings {
     probes: BTreeMap<ObjectRef, Time>,
 }
 
+/// A frame for [`Sink::probe_guest`](crate::Sink::probe_guest) or [`Sink::probe_device`](crate::Sink::probe_device).
+pub enum Probe {
+    Guest(Vec<u8>),
+    Device(Vec<u8>),
+}
+
 impl Sightings {
-    pub fn get(&self, port: ObjectRef) -> Option<Generation> {
+    fn get(&self, port: ObjectRef) -> Option<Generation> {
         self.ports.get(&port).copied()
     }
 
@@ -40,8 +46,25 @@ impl Sightings {
         self.has_changed |= before != during;
     }
 
+    /// Call it after each event of a port, which is `local` unless it has been removed. Returns the probe that is
+    /// due, and when to call again.
+    pub fn follow(
+        &mut self,
+        host: &HostView,
+        port: ObjectRef,
+        local: Option<&LocalPort>,
+    ) -> (Option<Probe>, Time) {
+        self.set(port, local.and_then(|it| review(host, it, self.get(port))));
+        let attached = local.filter(|it| it.attachment().guest().is_some());
+        let frozen = attached.and_then(|it| frozen_for(host, it));
+        let unheard = local.and_then(|it| unheard_from(host, it));
+        let (is_due, next) = self.poll_probe(port, unheard.or(frozen.map(|it| it.1)), host.now);
+        let kind = if unheard.is_some() { Probe::Guest } else { Probe::Device };
+        (local.filter(|_| is_due).and_then(probe).map(kind), next)
+    }
+
     /// Whether to probe a port's device now, and when to ask again. `from` is `None` if there is no need.
-    pub fn poll_probe(&mut self, port: ObjectRef, from: Option<Time>, now: Time) -> (bool, Time) {
+    fn poll_probe(&mut self, port: ObjectRef, from: Option<Time>, now: Time) -> (bool, Time) {
         let Some(from) = from.filter(|_| self.get(port).is_none()) else {
             self.probes.remove(&port);
             return (false, Time::NEVER);
@@ -60,11 +83,7 @@ impl Sightings {
 }
 
 /// What holds after a port's event, given what held `before`.
-pub fn review(
-    host: &HostView,
-    local: &LocalPort,
-    before: Option<Generation>,
-) -> Option<Generation> {
+fn review(host: &HostView, local: &LocalPort, before: Option<Generation>) -> Option<Generation> {
     let switchover = host.switchover(local)?;
     // Also while the old host is silent. Only the activation then ends the guest's wait.
     let has_arrived = switchover.unrecorded().is_some() && !matches!(local.phase(), Phase::Away(_));
@@ -84,7 +103,7 @@ pub fn shown_by(host: &HostView, local: &LocalPort, came: Time) -> Option<Genera
 
 /// What to report if the guest speaks, on a host that is or may have been frozen for a prepared move, and from when.
 #[inline]
-pub fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Time)> {
+fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Time)> {
     local.config.as_ref()?.prepared?;
     let Phase::Away(since) = local.phase() else {
         return Some((may_have_been_frozen(host, local)?, host.waking.at + BACK_TIME));
@@ -107,7 +126,7 @@ fn may_have_been_frozen(host: &HostView, local: &LocalPort) -> Option<Generation
 
 /// From when to probe a guest that may run here, but cannot be called until it has sent a frame, because this host
 /// has forgotten whether the prepared move has brought it. The answer proves no more than any other frame.
-pub fn unheard_from(host: &HostView, local: &LocalPort) -> Option<Time> {
+fn unheard_from(host: &HostView, local: &LocalPort) -> Option<Time> {
     let (to, own) = (host.switchover(local)?.incoming()?, local.ownership());
     let may_have_come = own.fence() < to.generation && to.generation == own.forgotten_move;
     (may_have_come && local.attachment().guest().is_some()).then(|| host.now + PROBE_GAP)

@@ -50,7 +50,7 @@ impl Executor {
     }
 
     /// Call it after each update.
-    pub fn follow_balancers(&mut self, update: &Update<'_>, sink: &mut dyn Sink) {
+    pub(super) fn follow_balancers(&mut self, update: &Update<'_>, sink: &mut dyn Sink) {
         self.lend(sink, |balancer, cuts, cx| {
             cuts.review(update.tenant, cx);
             balancer.follow(update, cx);

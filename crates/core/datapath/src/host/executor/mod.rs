@@ -23,12 +23,14 @@ mod copies;
 mod effects;
 mod firewall_log;
 mod peers;
+mod ports;
 mod qos;
 mod trunks;
+mod updates;
 
-use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
+use std::{mem, net::SocketAddr, ops::Range};
 
-use meshgate_model::{ObjectRef, Port, TenantId};
+use meshgate_model::TenantId;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ip},
     stream::{Want, Wanted},
@@ -37,6 +39,7 @@ use meshgate_wire::{
 
 use super::{
     addresses::Addresses,
+    apply::Waiting,
     balancer::Balancer,
     bridge::Bridge,
     clock::Waking,
@@ -64,7 +67,7 @@ use super::{
     view::{Frame, HostView},
 };
 use crate::{
-    Counter, DropReason, Guest, Sink,
+    Counter, DropReason, Sink,
     conntrack::{FlowTable, NatKind, Side, UNNAMED},
     effects::Nonces,
     migration::Message,
@@ -85,8 +88,7 @@ const MAX_FRAGMENTS_PER_EVENT: usize = 512;
 pub struct Executor {
     pub config: Config,
     pub ports: LocalPorts,
-    /// The ports of the config that should be among those, but found no room.
-    pub waiting: BTreeMap<ObjectRef, Port>,
+    waiting: Waiting,
     pub flows: FlowTable,
     pub queues: Queues,
     pub gateways: Gateways,
@@ -134,7 +136,7 @@ impl Executor {
         Self {
             config,
             ports: LocalPorts::restore(&flows, seed),
-            waiting: BTreeMap::new(),
+            waiting: Waiting::default(),
             flows,
             queues: Queues::default(),
             gateways: Gateways::new(seed),
@@ -191,6 +193,7 @@ impl Executor {
 
     pub fn on_timer(&mut self, sink: &mut dyn Sink) {
         if self.now >= self.ports_due {
+            self.review_provisional(sink);
             self.reconcile_all(sink);
         }
         if self.config.freshness.poll(self.now) {
@@ -217,51 +220,6 @@ impl Executor {
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
             self.output.probe(&self.config, gateway, sink);
-        }
-    }
-
-    pub fn reconcile_all(&mut self, sink: &mut dyn Sink) {
-        self.ports_due = Time::NEVER;
-        for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
-            self.port_event(index, Event::Reconcile, sink);
-        }
-        self.admit_waiting(sink);
-        for tenant in Vec::from_iter(self.config.tenants.keys().copied()) {
-            self.follow_addresses(tenant, sink);
-        }
-        self.drain(sink);
-    }
-
-    /// Adds the ports that found no room in the rollback guard, as far as there is some now.
-    fn admit_waiting(&mut self, sink: &mut dyn Sink) {
-        let (mut is_full, mut has_its_share) = (false, None);
-        for (port, config) in mem::take(&mut self.waiting) {
-            let version = self.config.tenant(port.tenant).map(|tenant| tenant.version);
-            let is_subport = config.as_subport().is_some();
-            let may_fit = !(is_full || is_subport && has_its_share == Some(port.tenant));
-            let added = version.filter(|_| may_fit).and_then(|version| {
-                self.ports.find_or_add(
-                    (port, version),
-                    Some(&config),
-                    &self.flows,
-                    self.nonces.draw(),
-                )
-            });
-            // Another host's pull may have added it meanwhile.
-            let Some(index) = added.or_else(|| self.ports.index_of(port)) else {
-                if is_subport {
-                    has_its_share = Some(port.tenant)
-                } else {
-                    is_full = true
-                }
-                self.waiting.insert(port, config);
-                continue;
-            };
-            self.ports
-                .get_mut(index)
-                .into_iter()
-                .for_each(|local| local.config = Some(config.clone()));
-            self.port_event(index, Event::Reconcile, sink);
         }
     }
 
@@ -523,31 +481,6 @@ impl Executor {
         frame
     }
 
-    /// The port's frames are this guest's. Those of any other that are pending must not pass for them.
-    #[inline]
-    pub fn follow_guest(&mut self, port: ObjectRef, guest: Guest, sink: &mut dyn Sink) {
-        let Some(local) = self.ports.find(port) else { return };
-        let (index, before) = (local.index(), local.attachment().guest());
-        if before != Some(guest) {
-            if before.is_none_or(|it| it.device != guest.device) {
-                self.queues.discard_from_vm(port, Some(guest), &mut self.output.stats.drops);
-            }
-            self.port_event(index, Event::Attached(guest), sink);
-        }
-    }
-
-    /// The port's run has ended.
-    pub fn lose_guest(&mut self, port: ObjectRef, sink: &mut dyn Sink) {
-        self.queues.discard_from_vm(port, None, &mut self.output.stats.drops);
-        self.tell_port(port, Event::Detached, sink);
-    }
-
-    pub fn tell_port(&mut self, port: ObjectRef, event: Event, sink: &mut dyn Sink) {
-        if let Some(index) = self.ports.index_of(port) {
-            self.port_event(index, event, sink);
-        }
-    }
-
     /// Sheds a packet that this host, or its path through the underlay, has no room for.
     #[inline]
     fn admit(
@@ -662,22 +595,10 @@ impl Executor {
         }
     }
 
-    pub fn review_advertisements(&mut self, tenant: TenantId) {
-        self.advertiser.review(&view!(self), tenant);
-    }
-
-    pub fn follow_policies(&mut self, tenant: TenantId) {
-        self.qos.follow(&view!(self), tenant);
-    }
-
     #[inline(always)]
     fn metering(&mut self) -> Metering<'_> {
         let Self { meters, config, ports, output, .. } = self;
         Metering { meters, config, ports, admission: &output.admission }
-    }
-
-    pub fn wake_ports_at(&mut self, time: Time) {
-        self.ports_due = self.ports_due.min(time);
     }
 
     #[inline(always)]
