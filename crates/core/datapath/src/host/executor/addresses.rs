@@ -23,14 +23,7 @@ impl Executor {
         self.with_addresses(sink, |it, parts| it.follow(tenant, parts));
     }
 
-    pub(super) fn poll_addresses(&mut self, sink: &mut dyn Sink) {
-        if self.now >= self.addresses.due() {
-            self.with_addresses(sink, |it, parts| it.on_timer(parts));
-            self.drain(sink);
-        }
-    }
-
-    fn with_addresses(
+    pub(super) fn with_addresses(
         &mut self,
         sink: &mut dyn Sink,
         act: impl FnOnce(&mut Addresses, &mut Parts),

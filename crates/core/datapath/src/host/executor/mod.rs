@@ -25,15 +25,14 @@ mod firewall_log;
 mod peers;
 mod ports;
 mod qos;
+mod timers;
 mod trunks;
 mod updates;
 
 use std::{mem, net::SocketAddr, ops::Range};
 
-use meshgate_model::TenantId;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ip},
-    stream::{Want, Wanted},
     tunnel::{End, Header, Kind, Peers},
 };
 
@@ -172,63 +171,6 @@ impl Executor {
         for (entry, mut bytes, reason) in self.queues.take_expired(self.now) {
             self.output.stats.drops.count(reason);
             self.log_denial((&entry, &Frame::parse(&mut bytes)), reason, sink);
-        }
-    }
-
-    /// When [`on_timer`](Self::on_timer) has something to do.
-    pub fn due(&self) -> Time {
-        if self.replicator.has_work() {
-            return self.now;
-        }
-        let config = self.config.freshness.due().min(self.advertiser.due());
-        self.ports_due
-            .min(self.addresses.due())
-            .min(self.balancer.monitors.due())
-            .min(self.balancer.retry_due())
-            .min(self.balancer.claims.due)
-            .min(self.cuts.due(&self.flows).max(self.now))
-            .min(self.gateways.due())
-            .min(config.max(self.now))
-    }
-
-    pub fn on_timer(&mut self, sink: &mut dyn Sink) {
-        if self.now >= self.ports_due {
-            self.review_provisional(sink);
-            self.reconcile_all(sink);
-        }
-        if self.config.freshness.poll(self.now) {
-            self.output.endpoint.peers.ask_store(self.now.0, self.output.admission.now());
-            let tenant = self.config.freshness.waiting.take().unwrap_or(TenantId::FLEET);
-            sink.want(Want { tenant, what: Wanted::Confirmation(self.now.0) });
-        }
-        self.poll_addresses(sink);
-        if let Some(tenant) = self.replicator.next_tenant() {
-            self.send_copies(tenant, sink);
-            self.drain(sink);
-        }
-        self.run_cuts(sink);
-        if self.now >= self.balancer.claims.due {
-            self.with_balancer(sink, |it, cx| it.claims.run(&mut it.monitors, cx));
-        }
-        self.with_balancer(sink, Balancer::retry);
-        self.with_balancer(sink, |it, cx| it.monitors.run(cx));
-        self.drain(sink);
-        if self.now >= self.advertiser.due() {
-            let mut effects = self.advertiser.on_timer(&view!(self), self.output.admission.now());
-            self.apply_side_effects(&mut effects, sink);
-        }
-        self.end_gateway_check(sink);
-        for gateway in self.gateways.take_due_probes(self.now) {
-            self.output.probe(&self.config, gateway, sink);
-        }
-    }
-
-    /// Retries the packets that have waited for a check of the gateway, if that is over.
-    pub fn end_gateway_check(&mut self, sink: &mut dyn Sink) {
-        if self.gateways.is_check_over(self.now) {
-            self.gateways.end_check(self.now);
-            self.queues.retry_waiting_for(Wait::Gateway);
-            self.drain(sink);
         }
     }
 

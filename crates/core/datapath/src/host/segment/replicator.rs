@@ -116,9 +116,10 @@ impl Budgets {
 }
 
 impl Replicator {
+    /// At once, while any copy is left to send.
     #[inline]
-    pub fn has_work(&self) -> bool {
-        !self.queues.is_empty()
+    pub fn due(&self) -> Time {
+        if self.queues.is_empty() { Time::NEVER } else { Time::ZERO }
     }
 
     /// That of the first fragment of a datagram that the port has sent.
