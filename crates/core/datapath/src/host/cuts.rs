@@ -139,7 +139,7 @@ fn cut_refused(
     let (index, mut rest) = (local.index(), cx.flows.of_from(local.index(), first));
     let refused = Vec::from_iter(rest.by_ref().take(SLICE).filter(is_refused).map(|it| it.slot));
     let next = { rest }.next().map(|it| it.slot);
-    refused.into_iter().for_each(|slot| cut_flow(&mut cx.flows, slot, Side::Peer, cx.now));
+    refused.into_iter().for_each(|slot| cut_flow(cx.flows, slot, Side::Peer, cx.now));
     if next.is_none() {
         cx.ports.get_mut(index)?.judged_at = began;
     }

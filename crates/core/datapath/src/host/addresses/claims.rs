@@ -179,10 +179,10 @@ impl Addresses {
         if host.config.claims.has(port) {
             host.config.provisional.note_claims(port, host.now);
         }
-        if let Some((holder, message)) = later {
-            if host.hints.take(Hint::Outranked(from.id, holder), host.now) {
-                host.send(from, holder, &message);
-            }
+        if let Some((holder, message)) = later
+            && host.hints.take(Hint::Outranked(from.id, holder), host.now)
+        {
+            host.send(from, holder, &message);
         }
         self.review(port, Review::Claims, host);
         self.follow(port.tenant, host);

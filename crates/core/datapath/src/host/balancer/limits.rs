@@ -460,7 +460,7 @@ impl Limits {
             let here = cx.view().open_connections(tenant, service, from);
             let local = cx.ports.get_mut(cx.ports.index_of(port)?)?;
             let share = self.shares.get_mut(&holder)?;
-            let itself = share.left_behind.review(local, &cx.flows, now).then_some(from);
+            let itself = share.left_behind.review(local, cx.flows, now).then_some(from);
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let is_awaited = |it: &Id| *it != from && !count.skipped.contains(it);
             let other_after = |id| service.pool.members_after(id).find(is_awaited);
@@ -572,7 +572,7 @@ impl Limits {
         if is_stranger {
             share.bounds.note_stranger(question.from, version);
         }
-        if share.left_behind.review(local, &cx.flows, cx.now) {
+        if share.left_behind.review(local, cx.flows, cx.now) {
             share.has_counted = false;
             uncounted.insert(holder);
             cx.effects.push(retry_at(tenant, cx.now));
