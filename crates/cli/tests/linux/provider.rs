@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::Write,
-    net::{Ipv4Addr, TcpStream, UdpSocket},
+    net::{Ipv4Addr, SocketAddrV6, TcpStream, UdpSocket},
     thread::sleep,
     time::Duration,
 };
@@ -539,4 +539,53 @@ fn a_flat_network_reaches_no_socket_of_a_host() {
     });
     fleet.run(&format!("ip address add 192.0.2.250/24 dev {}", HOSTS[0]));
     eventually("a device with an address is the host's too", &mut reaches_host);
+}
+
+#[test]
+fn a_flat_network_reaches_no_socket_of_a_host_by_the_devices_above_its_own() {
+    let Some(site) = Site::start() else { return };
+    let (fleet, guest) = (&site.cloud.fleet, site.boot(&site.network(None), HOSTS[0], json!({})));
+    site.switch.run("ip route add default dev lan");
+    let (machine, mut port) = (listen(&site.switch, 0), 20_000);
+    let (machine6, lan) = site
+        .switch
+        .inside(|| (UdpSocket::bind("[fd00::1]:0").unwrap(), tun::index("lan").unwrap()));
+    let in_guest = listen(&guest, OPEN_PORT);
+    in_guest.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let mut reaches_host = || {
+        port += 1;
+        let in_host = fleet.inside(|| UdpSocket::bind(("::", port)).unwrap());
+        in_host.set_read_timeout(Some(PATIENCE)).unwrap();
+        eventually("a later broadcast has passed the host's device", || {
+            let (sent, mut got) = (port.to_be_bytes(), [0; 2]);
+            machine6
+                .send_to(&sent, SocketAddrV6::new("ff02::1".parse().unwrap(), port, 0, lan))
+                .unwrap();
+            for to in [port, OPEN_PORT] {
+                machine.send_to(&sent, (Ipv4Addr::BROADCAST, to)).unwrap();
+            }
+            std::iter::from_fn(|| in_guest.receive(&mut got).ok().map(|_| got)).any(|it| it == sent)
+        });
+        in_host.send_to(b"its own", ("::1", port)).unwrap();
+        in_host.receive(&mut [0; 64]).unwrap() != b"its own".len()
+    };
+    for name in HOSTS {
+        fleet.run(&format!("echo 1 > /proc/sys/net/ipv6/conf/{name}/disable_ipv6"));
+    }
+    let is_guarded =
+        |device: &str| !fleet.run(&format!("tc filter show dev {device} ingress")).is_empty();
+    for (leaf, script) in [
+        ("br0", "ip link add br0 up type bridge mcast_snooping 0; ip link set host-0 master br0"),
+        ("door", "ip link add side up master br0 type veth peer door; ip link set door up"),
+        (
+            "upper",
+            "echo 1 > /proc/sys/net/ipv6/conf/door/disable_ipv6; ip link add upper link door up type macvlan",
+        ),
+    ] {
+        fleet.run(script);
+        eventually("the new device is guarded", || is_guarded(leaf));
+        assert!(!reaches_host(), "{leaf}");
+    }
+    fleet.run("ip address add 192.0.2.250/24 dev br0");
+    eventually("a bridge with an address is the host's too", &mut reaches_host);
 }

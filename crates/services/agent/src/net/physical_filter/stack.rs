@@ -1,0 +1,123 @@
+//! The devices by which a physical network's untagged frames can reach the host's kernel.
+
+use std::{collections::BTreeMap, net::IpAddr};
+
+use netlink_packet_route::{
+    AddressFamily, RouteNetlinkMessage as Message,
+    address::AddressAttribute,
+    link::{InfoKind, LinkAttribute, LinkInfo, LinkMessage},
+};
+
+use crate::net::routes::dump;
+
+/// The most telling kind of address that a device has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Addresses {
+    #[default]
+    None,
+    /// The one that the kernel gives every device while IPv6 is on.
+    LinkLocal,
+    Ipv6,
+    Ipv4,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Layer {
+    pub name: String,
+    pub addresses: Addresses,
+    /// Its frames go on to other devices, so no filter may drop them here.
+    pub carries_others: bool,
+}
+
+#[derive(Default)]
+struct Link {
+    name: String,
+    kind: Option<InfoKind>,
+    controller: Option<u32>,
+    /// The device that it is made on, or its peer, if that is in this namespace.
+    parent: Option<u32>,
+}
+
+/// A device and all that lie above it, by their indexes. Each comes after one that it gets frames from.
+pub(super) fn above(ifindex: u32) -> Option<Vec<(u32, Layer)>> {
+    let (links, addresses) = (links()?, addresses()?);
+    let (mut found, mut layers) = (vec![ifindex], Vec::new());
+    while let Some(&index) = found.get(layers.len()) {
+        let name = links.get(&index)?.name.clone();
+        let addresses = addresses.get(&index).copied().unwrap_or_default();
+        let uppers = uppers(&links, index);
+        layers.push((index, Layer { name, addresses, carries_others: !uppers.is_empty() }));
+        for upper in uppers.into_iter().chain(side_doors(&links, index)) {
+            found.extend((!found.contains(&upper)).then_some(upper));
+        }
+    }
+    Some(layers)
+}
+
+/// Its bridge or bond, and its macvlans and ipvlans. A VRF leaves a frame on the device that it came by.
+fn uppers(links: &BTreeMap<u32, Link>, index: u32) -> Vec<u32> {
+    let is_upper = |&(&other, link): &(&u32, &Link)| match link.kind {
+        Some(InfoKind::Vrf) => false,
+        Some(InfoKind::MacVlan | InfoKind::MacVtap | InfoKind::IpVlan | InfoKind::IpVtap)
+            if link.parent == Some(index) =>
+        {
+            true
+        }
+        _ => links[&index].controller == Some(other),
+    };
+    links.iter().filter(is_upper).map(|it| *it.0).collect()
+}
+
+/// A switch's other ways into this kernel: Open vSwitch's internal ports, and the far ends of a bridge's veths.
+fn side_doors(links: &BTreeMap<u32, Link>, switch: u32) -> impl Iterator<Item = u32> {
+    let is_bridge = links[&switch].kind == Some(InfoKind::Bridge);
+    let ports = links.iter().filter(move |it| it.1.controller == Some(switch));
+    ports.filter_map(move |(&index, port)| match port.kind.as_ref()? {
+        InfoKind::Veth if is_bridge => port.parent.filter(|it| links.contains_key(it)),
+        kind => (kind.to_string() == "openvswitch").then_some(index),
+    })
+}
+
+fn links() -> Option<BTreeMap<u32, Link>> {
+    let mut all = BTreeMap::new();
+    dump(Message::GetLink(Default::default()), |reply| {
+        if let Message::NewLink(link) = reply {
+            all.insert(link.header.index, read(link));
+        }
+    })?;
+    Some(all)
+}
+
+fn read(message: LinkMessage) -> Link {
+    let (mut link, mut is_parent_elsewhere) = (Link::default(), false);
+    for attribute in message.attributes {
+        match attribute {
+            LinkAttribute::IfName(name) => link.name = name,
+            LinkAttribute::Controller(index) => link.controller = Some(index),
+            LinkAttribute::Link(index) => link.parent = Some(index),
+            LinkAttribute::LinkNetNsId(_) => is_parent_elsewhere = true,
+            LinkAttribute::LinkInfo(all) => {
+                let kind = |it| if let LinkInfo::Kind(kind) = it { Some(kind) } else { None };
+                link.kind = all.into_iter().find_map(kind);
+            }
+            _ => {}
+        }
+    }
+    Link { parent: link.parent.filter(|_| !is_parent_elsewhere), ..link }
+}
+
+fn addresses() -> Option<BTreeMap<u32, Addresses>> {
+    let is_link_local = |it: &AddressAttribute| matches!(it, AddressAttribute::Address(IpAddr::V6(it)) if it.is_unicast_link_local());
+    let mut all = BTreeMap::<_, Addresses>::new();
+    dump(Message::GetAddress(Default::default()), |reply| {
+        let Message::NewAddress(it) = reply else { return };
+        let kind = match it.header.family {
+            AddressFamily::Inet => Addresses::Ipv4,
+            _ if it.attributes.iter().any(is_link_local) => Addresses::LinkLocal,
+            _ => Addresses::Ipv6,
+        };
+        let known = all.entry(it.header.index).or_default();
+        *known = kind.max(*known);
+    })?;
+    Some(all)
+}
