@@ -181,6 +181,14 @@ fn a_bill_names_the_hosts_whose_counts_a_crash_or_a_forced_retirement_has_lost()
     let table = maps.split_whitespace().find(|it| it.ends_with("meters.table")).unwrap();
     assert!(lost(&cloud).is_empty());
     guests[0].ping(SERVER, "");
+    let command = cloud.process("host-0")["command"].as_array().unwrap().clone();
+    let words = Vec::from_iter(command.iter().flat_map(|it| it.as_str().unwrap().split('=')));
+    let disk = words[words.iter().position(|&it| it == "--dir").unwrap() + 1];
+    eventually("the host has saved its counts", || {
+        let copies = std::fs::read_dir(disk).unwrap().flatten().map(|it| it.path());
+        let mut copies = copies.filter(|it| it.to_string_lossy().ends_with(".outdated.table"));
+        copies.any(|it| std::fs::read(it).unwrap() == std::fs::read(table).unwrap())
+    });
     for loses_table in [true, false] {
         cloud.kill("host-0");
         if loses_table {
@@ -193,9 +201,7 @@ fn a_bill_names_the_hosts_whose_counts_a_crash_or_a_forced_retirement_has_lost()
     cloud.operate("retire host-1 --force");
     eventually("it is named too", || lost(&cloud) == ["host-0", "host-1"]);
     let rows = ask(&cloud, &format!("usage --port {}", id(&guests[0].port)))["rows"].take();
-    meshgate_testkit::expect_failure("bills-lack-some-traffic", || {
-        assert!(rows[0]["outside"]["sent_bytes"].as_u64() >= Some(84));
-    });
+    assert_eq!(rows[0]["outside"]["sent_bytes"], 84, "the saved counts are billed, and once");
 }
 
 #[test]

@@ -1,12 +1,13 @@
-//! The meters as they were when the unit last stopped, so that a planned reboot loses no counts.
+//! Copies of the meters on the disk, so that a planned reboot loses no counts, and a crash only the last seconds'.
 //!
-//! `meshgate-host.service` makes one copy for each boot. Nothing counts on in it, and a ledger takes only a meter's
-//! rise over what it has seen. So a copy of any age adds what is missing, and nothing twice.
+//! The agent keeps a running copy, and `meshgate-host.service` makes a final one for each boot. Nothing counts on in
+//! either, and a ledger takes only a meter's rise over what it has seen. So a copy of any age adds what is missing, and nothing twice.
 
 use std::{
     cmp::Reverse,
     collections::BTreeSet,
-    fs,
+    fs, io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::{Duration, Instant, SystemTime},
@@ -23,6 +24,11 @@ const KEPT: Duration = Duration::from_secs(7 * 86_400);
 /// Older ones are deleted. No time of day decides that, since it may be wrong.
 const MAX_COPIES: usize = 16;
 
+/// A crash loses the counts of about this long.
+const SAVE_GAP: Duration = Duration::from_secs(3);
+
+const PAGE_BYTES: usize = 4096;
+
 /// The id of the table in use, and then those of [`Saved::whole`].
 const NOTE: &str = "meters.note";
 
@@ -34,6 +40,12 @@ struct TableCopy {
     made: SystemTime,
     table: u64,
     meters: Vec<Meter>,
+}
+
+impl TableCopy {
+    fn is_final(&self) -> bool {
+        !self.path.to_string_lossy().ends_with(OUTDATED)
+    }
 }
 
 struct Saved {
@@ -49,11 +61,14 @@ struct Saved {
 pub struct SavedMeters(Arc<OnceLock<Saved>>);
 
 impl SavedMeters {
-    /// `table` is the id of the one in use.
-    pub fn read(disk: &ConfigDisk, table: u64) -> Self {
+    /// `table` is the id of the one in use. With its `file`, it is copied from now on.
+    pub fn read(disk: &ConfigDisk, table: u64, file: Option<PathBuf>) -> Self {
         let (dir, saved) = (disk.dir.clone(), Arc::<OnceLock<_>>::default());
         let place = saved.clone();
-        _ = config_disk::spawn(move || _ = place.set(Saved::read(&dir, table)));
+        _ = config_disk::spawn(move || {
+            _ = place.set(Saved::read(&dir, table));
+            file.iter().for_each(|it| keep_copying(it, &running_copy(&dir, table)));
+        });
         Self(saved)
     }
 
@@ -82,12 +97,14 @@ impl SavedMeters {
 
 impl Saved {
     fn read(dir: &Path, table: u64) -> Self {
-        let copies = latest_copies(dir);
-        let last_of = |table| {
-            copies
-                .iter()
-                .find(|it| it.table == table && !it.path.to_string_lossy().ends_with(OUTDATED))
-        };
+        let mut copies = latest_copies(dir);
+        // A final copy has all that the running one has, whatever their dates say.
+        let ended =
+            BTreeSet::from_iter(copies.iter().filter(|it| it.is_final()).map(|it| it.table));
+        for copy in copies.extract_if(.., |it| !it.is_final() && ended.contains(&it.table)) {
+            _ = fs::remove_file(copy.path);
+        }
+        let last_of = |table| copies.iter().find(|it| it.table == table && it.is_final());
         let note = fs::read(dir.join(NOTE)).unwrap_or_default();
         let noted = note.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it));
         let whole =
@@ -95,7 +112,7 @@ impl Saved {
         let note = Vec::from_iter([table].iter().chain(&whole).flat_map(|it| it.to_le_bytes()));
         let record = || {
             if let Some(TableCopy { path, .. }) = last_of(table) {
-                fs::rename(path, dir.join(format!("meters-{table:x}{OUTDATED}")))?;
+                fs::rename(path, running_copy(dir, table))?;
             }
             config_disk::overwrite(&dir.join(NOTE), &note)?;
             [&dir.join(NOTE), dir].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
@@ -108,6 +125,56 @@ impl Saved {
         let last_stop = copies.iter().find(|it| it.table != table).map(|it| it.made);
         Self { copies, whole, last_stop, read_at: Instant::now() }
     }
+}
+
+fn running_copy(dir: &Path, table: u64) -> PathBuf {
+    dir.join(format!("meters-{table:x}{OUTDATED}"))
+}
+
+fn keep_copying(table: &Path, copy: &Path) {
+    let (mut last, mut has_failed) = (Vec::new(), false);
+    loop {
+        std::thread::sleep(SAVE_GAP);
+        let saved = read_in_use(table).and_then(|now| {
+            if now != last {
+                write_copy(copy, &now)?;
+                last = now;
+            }
+            Ok(())
+        });
+        if let Some(error) = saved.as_ref().err().filter(|_| !has_failed) {
+            tracing::warn!(%error, "cannot save the meters, so a crash loses the unread counts");
+        }
+        has_failed = saved.is_err();
+    }
+}
+
+/// Reads a table while it counts. Counts only rise, so the lower of two readings is never too high, even if one is torn.
+/// A line whose first word has changed has gone to another meter meanwhile, and is left out.
+fn read_in_use(table: &Path) -> io::Result<Vec<u8>> {
+    let (mut first, second) = (fs::read(table)?, fs::read(table)?);
+    for (line, later) in first.chunks_exact_mut(64).zip(second.chunks_exact(64)) {
+        let is_same = line[..8] == later[..8];
+        for (word, &later) in line.as_chunks_mut().0.iter_mut().zip(later.as_chunks().0) {
+            let lower = u64::from_ne_bytes(*word).min(u64::from_ne_bytes(later));
+            *word = if is_same { lower.to_ne_bytes() } else { [0; 8] };
+        }
+    }
+    Ok(first)
+}
+
+/// Most of a table is empty, and is left as holes. A crash leaves the last copy or this one.
+fn write_copy(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_file_name("meters.draft");
+    let file = config_disk::open_private(&draft, true)?;
+    for (at, page) in
+        bytes.chunks(PAGE_BYTES).enumerate().filter(|it| it.1.iter().any(|&it| it != 0))
+    {
+        file.write_all_at(page, (at * PAGE_BYTES) as u64)?;
+    }
+    file.set_len(bytes.len() as u64).and(file.sync_all())?;
+    fs::rename(&draft, path)?;
+    path.parent().into_iter().try_for_each(|dir| fs::File::open(dir)?.sync_all())
 }
 
 fn latest_copies(dir: &Path) -> Vec<TableCopy> {
@@ -144,6 +211,30 @@ mod tests {
         }
         assert_eq!(start(3), [2, 1]);
         assert!(start(4).is_empty());
+    }
+
+    #[test]
+    fn a_running_copy_counts_until_a_final_one_replaces_it_and_is_never_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, table) = (folder.path(), folder.path().join("in-use"));
+        let count = |path: &Path, bytes: u64| {
+            let words = [[1, 7, 1, 1, 0, 0, 0, 0], [1, 1, 1, 0, bytes, 1, 0, 0]];
+            fs::write(
+                path,
+                words.as_flattened().iter().flat_map(|it| it.to_ne_bytes()).collect::<Vec<_>>(),
+            )
+            .unwrap();
+        };
+        let after_boot = || {
+            let saved = Saved::read(dir, 8);
+            (Vec::from_iter(saved.copies.iter().map(|it| it.meters[0].totals[0])), saved.whole)
+        };
+        Saved::read(dir, 7);
+        count(&table, 100);
+        write_copy(&running_copy(dir, 7), &read_in_use(&table).unwrap()).unwrap();
+        assert_eq!(after_boot(), (vec![100], vec![]));
+        count(&dir.join("meters-boot.table"), 200);
+        assert_eq!(after_boot().0, [200]);
     }
 
     #[test]
