@@ -4,6 +4,7 @@
 //! for others is worked out here, from what has changed. The pass refuses only what is *newly* wrong, so that
 //! a record which is wrong already can still be edited and deleted.
 
+mod contested;
 pub(crate) mod external_users;
 mod former_subnets;
 mod ports;
@@ -33,6 +34,7 @@ impl Edit<'_> {
             external_users::follow(self, id, old);
         }
         sharing::settle(self)?;
+        contested::check(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;
         revisions::raise(self);
         self.mark_settled();

@@ -1,13 +1,14 @@
 //! What must hold of a port, whatever has written it.
 
-use meshgate_model::Id;
+use meshgate_model::{HostId, Id};
 
 use crate::{
     Edit, Error, Resource,
     http::Result,
     resources::{
         logs,
-        ports::{hardware, loans, restored},
+        ports::{hardware, loans, subports},
+        provider::require_on_host,
     },
     state::{Port, Stored},
 };
@@ -26,8 +27,40 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
     if has_become(is_limited_interface) {
         return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
     }
-    if has_become(|it| it.object.binding.is_some()) {
-        restored::check_first_binding(edit, new)?;
+    require_fit_hosts(edit, old, new)
+}
+
+/// Keeps a guest off a hypervisor that cannot serve it, by whatever request it would get there.
+fn require_fit_hosts(edit: &Edit<'_>, old: Option<&Port>, new: &Port) -> Result<()> {
+    // Its guest is known to run there: the host has been enrolled again, or Nova undoes a move that it never completed.
+    let is_known = |host: HostId, name: &str| {
+        old.is_some_and(|old| {
+            old.object.placed_on().any(|it| it == host)
+                || old.active.host == name
+                || old.active.is_unclaimed && old.inactive.last().is_some_and(|it| it.host == name)
+        })
+    };
+    let places =
+        [new.object.binding.zip(Some(&new.active)), new.object.prepared.zip(new.inactive.last())];
+    // A subport is judged with its parent.
+    for (binding, named) in
+        places.into_iter().flatten().filter(|_| new.object.as_subport().is_none())
+    {
+        let (host, name) = (binding.host.id, &named.host);
+        if is_known(host, name) {
+            continue;
+        }
+        let subports = subports::of(edit, new);
+        for port in subports.iter().filter_map(|&it| edit.get(it)).chain([new]) {
+            require_on_host(edit, port.object.network, name, host)?;
+        }
+        if edit.cloud.lacks_hook(host) {
+            let message = format!(
+                "libvirt on {name} runs without Meshgate's hook, so a guest there would have no NAT. \
+                 Install the hook, and restart libvirtd."
+            );
+            return Err(Error::conflict("PortBindingError", message));
+        }
     }
     Ok(())
 }

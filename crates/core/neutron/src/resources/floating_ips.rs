@@ -141,7 +141,6 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
         return Ok(());
     }
     require_no_forwardings(edit, id)?;
-    ports::restored::check_first_use(edit, id, call.caller)?;
     require_no_translation(&holder, floating.public, association)?;
     let holder = is_remote.then(|| holder.into_owned());
     disassociate(edit, id)?;

@@ -58,7 +58,6 @@ pub static FORWARDINGS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let floating_ip = call.under.ok_or_else(Error::no_such_path)?;
     let (port, forward) = read(edit, floating_ip, None, call.fields)?;
-    super::ports::restored::check_first_use(edit, floating_ip, call.caller)?;
     add(
         edit,
         id,
@@ -72,7 +71,6 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     if (port, forward) == (old.port, old.forward) {
         return Ok(());
     }
-    super::ports::restored::check_first_use(edit, old.floating_ip, call.caller)?;
     remove(edit, id)?;
     add(edit, id, PortForwarding { port, forward, ..old })
 }

@@ -14,9 +14,13 @@ const OTHER: [&str; 1] = ["host-1"];
 
 /// A second passes, in which the gateways and these hosts apply everything.
 fn hear(rig: &mut Rig, hosts: &[&str]) {
+    hear_with(rig, hosts, "cable");
+}
+
+fn hear_with(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
     rig.feed(0);
     let (at, mut devices) = (rig.store.revision, Devices::default());
-    devices.physical_networks = vec![("cable".to_owned(), "eth1".to_owned())].into();
+    devices.physical_networks = vec![(physical_network.to_owned(), "eth1".to_owned())].into();
     let progress = Progress {
         revision: at,
         applied: at,
@@ -920,6 +924,68 @@ fn a_restored_router_gets_no_new_vm_while_a_host_delivers_its_address_to_another
     assert_eq!(requests().map(|it| run_beside_absent_host(rig, it).0), [409; 2]);
     hear(rig, &BOTH);
     assert_eq!(requests().map(|it| run(rig, it).0), [200; 2]);
+}
+
+#[test]
+fn a_restored_router_gets_no_vm_by_a_second_router_a_route_or_a_new_address() {
+    let rig = &mut start();
+    let (front, subnet, outer) = &blues_network(rig, "10.0.0.0/24");
+    let (back, second, _) = &blues_network(rig, "10.0.1.0/24");
+    let (apart, ..) = &blues_network(rig, "10.0.2.0/24");
+    let inner = &run(rig, post("blue", "router", json!({}))).1;
+    let [leg, idle, stranger] = [(front, "10.0.0.2"), (back, "10.0.1.50"), (apart, "10.0.2.50")]
+        .map(|(network, address)| run(rig, port("blue", network, Some(&json!(address)))).1);
+    for (router, end) in [(outer, subnet), (inner, &json!({"port_id": leg["id"]})), (inner, second)]
+    {
+        assert_eq!(run(rig, attach(router, end)).0, 200);
+    }
+    let (running, _) = vm(rig, "blue", front);
+    let path = format!("routers/{}", outer["id"].as_str().unwrap());
+    let address = &outer["external_gateway_info"]["external_fixed_ips"][0]["ip_address"];
+    let backup =
+        back_up_and_lose(rig, &path, json!({"router": {"external_gateway_info": {}}}), address);
+    begin_restore(rig, &backup);
+    let requests = || {
+        [
+            bind(&idle, "host-1"),
+            put(
+                "router",
+                inner,
+                json!({"routes": [{"destination": "0.0.0.0/0", "nexthop": "10.0.0.1"}]}),
+            ),
+            put("port", &running, json!({"fixed_ips": [{"ip_address": "10.0.0.77"}]})),
+        ]
+    };
+    assert_eq!(requests().map(|it| run_beside_absent_host(rig, it).0), [409; 3]);
+    let harmless = [
+        bind(&stranger, "host-1"),
+        bind(&running, "host-1"),
+        put("router", inner, json!({"name": "a"})),
+    ];
+    assert_eq!(harmless.map(|it| run_beside_absent_host(rig, it).0), [200; 3]);
+    hear(rig, &BOTH);
+    assert_eq!(requests().map(|it| run(rig, it).0), [200; 3]);
+}
+
+#[test]
+fn an_inactive_binding_brings_no_guest_to_a_host_that_has_lost_its_physical_network() {
+    for is_activated in [false, true] {
+        let rig = &mut start();
+        let flat = json!({"provider:network_type": "flat", "provider:physical_network": "cable"});
+        let network = &rig.create("admin", "network", flat);
+        let (made, _) = vm(rig, "admin", network);
+        let path = format!("ports/{}/bindings", made["id"].as_str().unwrap());
+        rig.call("admin", "POST", &path, json!({"binding": {"host": "host-1"}}));
+        rig.call("admin", "PUT", &format!("{path}/host-1/activate"), Value::Null);
+        let request = || match is_activated {
+            true => write("admin", "PUT", &format!("{path}/host-0/activate"), Value::Null, None),
+            false => bind(&made, "host-0"),
+        };
+        for (physical_network, status) in [("other", 409), ("cable", 200)] {
+            hear_with(rig, &BOTH, physical_network);
+            assert_eq!(run(rig, request()).0, status);
+        }
+    }
 }
 
 #[test]

@@ -109,7 +109,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             format!("Port {} is in use.", edit.uuid(port_id)),
         ));
     }
-    crate::resources::ports::restored::check_first_binding(edit, &port)?;
     let additional = second.map(|it| choose_address(edit, &port, (it, WISH), None)).transpose()?;
     let FixedIp { subnet, address } =
         choose_address(edit, &port, (fields, FIRST_WISH), additional)?;

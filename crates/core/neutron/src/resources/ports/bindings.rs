@@ -71,7 +71,6 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     if port.object.placed_on().any(|placed| placed == host.id) || port.active.host == name {
         return Err(exists(edit, id, &name));
     }
-    placement::require_fit_new_host(edit, &port, &name, host)?;
     if port.object.binding.is_none() {
         port.active.profile = profile;
         placement::bind(edit, &mut port, name.clone(), host);

@@ -8,8 +8,7 @@ mod guests;
 pub mod hardware;
 pub mod loans;
 mod placement;
-mod reserved;
-pub mod restored;
+pub mod reserved;
 pub mod security;
 pub mod subports;
 
@@ -179,7 +178,6 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     guests::check(edit, edit.get(id), &port, call)?;
     loans::assign(edit, id, &mut port, call.caller)?;
     reserved::check(edit, id, &port, call.caller)?;
-    restored::check_announcements(edit, id, &port)?;
     security::check(&port, fields)?;
     super::private_vlans::assign_port(edit, id, &mut port, fields)?;
     external::settle(edit, id, &mut port, call)?;

@@ -9,7 +9,7 @@ use super::hardware;
 use crate::{
     Edit, Error, Guard, Tenant, Whereabouts,
     http::{Field, Result},
-    resources::{Call, provider::require_on_host},
+    resources::Call,
     state::{HostBinding, Port},
 };
 
@@ -47,7 +47,6 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             port.failed_host = name;
         } else {
             let host = read_host(edit, field)?;
-            require_fit_host(edit, port, &name, host)?;
             // Naming the host that it has calls off a move whose new host is gone.
             let is_same = port.object.binding.is_some_and(|binding| binding.host == host);
             if is_same
@@ -76,29 +75,6 @@ pub fn read_profile(field: Field<'_>) -> Result<String> {
 /// Neutron would accept an unknown host and cut the VM off. A typing error should change nothing.
 pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
     edit.cloud.host(field.str()?).ok_or_else(|| field.is_not("an enrolled host; enrol it first"))
-}
-
-/// Keeps new guests off a hypervisor that cannot serve them. One that may run there already is not refused.
-pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
-    let is_known = port.object.placed_on().any(|placed| placed == host.id)
-        || port.inactive.iter().any(|binding| binding.host == name);
-    if is_known { Ok(()) } else { require_fit_new_host(edit, port, name, host) }
-}
-
-/// The same for a binding that is made anew, whatever an earlier move has left on that host.
-pub fn require_fit_new_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
-    require_on_host(edit, port.object.network, name, host.id)?;
-    for subport in super::subports::of(edit, port).iter().filter_map(|&it| edit.get::<Port>(it)) {
-        require_on_host(edit, subport.object.network, name, host.id)?;
-    }
-    if !edit.cloud.lacks_hook(host.id) {
-        return Ok(());
-    }
-    let message = format!(
-        "libvirt on {name} runs without Meshgate's hook, so a guest there would have no NAT. \
-         Install the hook, and restart libvirtd."
-    );
-    Err(Error::conflict("PortBindingError", message))
 }
 
 /// A host knows a VM's device only by its name, so no two of its ports may have the same.

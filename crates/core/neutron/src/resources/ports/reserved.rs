@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
-pub(super) fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
+pub fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
     Some(&edit.get::<Subnet>(ip.subnet).filter(|_| !public::is_external(edit, ip.subnet))?.object)
 }
 
@@ -54,7 +54,7 @@ pub(super) fn may_draw_mac(edit: &Edit<'_>, network: Id, mac: Mac) -> bool {
 
 /// `Some` while a host may serve ports that a lost store has forgotten, and one may have had these addresses. Any
 /// network that is older than this epoch may have been shared since the backup.
-pub(super) fn forgotten(edit: &Edit<'_>, port: &meshgate_model::Port) -> Option<Withheld> {
+pub fn forgotten(edit: &Edit<'_>, port: &meshgate_model::Port) -> Option<Withheld> {
     if !edit.claims.has_forgotten_ports() {
         return None;
     }
@@ -97,17 +97,13 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     fixed.chain(paired).try_for_each(|(address, why)| refuse(address, why, caller))
 }
 
-pub(super) fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
+fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
     let Some(why) = why else { return Ok(()) };
     let message = format!("IP address {address} is still in use. {}", why.explain(caller));
     Err(Error::conflict("IpAddressInUse", message))
 }
 
 /// `Some` while a host may deliver it to another project. A quarantine alone does not count.
-pub(super) fn delivered(
-    edit: &Edit<'_>,
-    what: Reusable<'_>,
-    project: TenantId,
-) -> Option<Withheld> {
+pub fn delivered(edit: &Edit<'_>, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
     edit.claims.withheld(what, project).filter(|it| matches!(it, Withheld::ByHost(_)))
 }

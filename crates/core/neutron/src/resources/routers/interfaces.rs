@@ -42,7 +42,6 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
         require_no_overlap(edit, router, ip.subnet)?;
         addresses::require_free(edit, id, ip)?;
     }
-    ports::restored::check_interface(edit, router, &port)?;
     port.device_id = edit.uuid(router).to_string();
     port.device_owner = ROUTER_INTERFACE.to_owned();
     port.object.router = Some(router);
