@@ -2,9 +2,10 @@
 
 use std::net::IpAddr;
 
+use ipnet::IpNet;
 use meshgate_model::{Balancer, Floating, Id};
 
-use crate::tables::{RouteError, RouteLookup, Start, Tenant};
+use crate::tables::{RouteError, RouteLookup, Start, Tenant, unspecified};
 
 impl Tenant {
     /// Whether a packet for a VIP would come to the balancer's port. Other networks may have the same address.
@@ -20,6 +21,35 @@ impl Tenant {
             last.and_then(|hop| self.interfaces.connected(hop.router, destination, hop.route?.0));
         matches!(path, Ok(_) | Err(RouteError::Nobody(_)))
             && way_out.is_some_and(|it| it.network == port.network())
+    }
+
+    /// Whether routers join the subnet of a member's `address` on `network` to a VIP's, and none of them forwards between the two.
+    /// A member that has named its subnet may have no such router.
+    pub fn is_parted_from(&self, balancer: &Balancer, network: Id, address: IpAddr) -> bool {
+        let Some(front) = self.ports.get(balancer.port).map(|it| it.network()) else {
+            return false;
+        };
+        let mut is_parted = false;
+        for back in self.interfaces.on_network(network, unspecified(address)) {
+            let holds =
+                |it| IpNet::new(back.address, back.length).is_ok_and(|net| net.contains(&it));
+            if !holds(address) {
+                continue;
+            }
+            for vip in balancer.vips() {
+                if front == network && holds(vip) {
+                    return false;
+                }
+                match self.interface_towards(back.router, vip).filter(|it| it.network == front) {
+                    Some(near) if near.up && back.up && self.is_router_up(back.router) => {
+                        return false;
+                    }
+                    Some(_) => is_parted = true,
+                    None => {}
+                }
+            }
+        }
+        is_parted
     }
 
     /// The VM that a static route leads the VIP of a floating IP to. It borrows that floating IP, and is the balancer's client.

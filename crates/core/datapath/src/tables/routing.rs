@@ -353,6 +353,10 @@ impl Tenant {
         Some(self.ports.exact_owner(network, address)?.0)
     }
 
+    pub fn is_router_up(&self, router: Id) -> bool {
+        self.routers.get(&router).is_some_and(|it| it.up)
+    }
+
     /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.
     pub fn outside_of(&self, router: Id) -> Option<bool> {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
@@ -547,7 +551,7 @@ impl Tenant {
         None
     }
 
-    pub(super) fn interface_towards(&self, router: Id, next_hop: IpAddr) -> Option<Interface> {
+    pub fn interface_towards(&self, router: Id, next_hop: IpAddr) -> Option<Interface> {
         let mut lengths = self.interfaces.lengths.longest_first(any_length(next_hop));
         lengths.find_map(|length| self.interfaces.connected(router, next_hop, length))
     }

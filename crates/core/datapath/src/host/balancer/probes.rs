@@ -137,7 +137,8 @@ impl Monitors {
             let balancer =
                 view.tenant.balancers.as_ref().and_then(|it| it.balancer(target.balancer));
             balancer.is_some_and(|it| {
-                it.keeps_source || view.admits((it, target.vip), protocol, target.called.port())
+                (it.keeps_source || view.admits((it, target.vip), protocol, target.called.port()))
+                    && !view.tenant.is_parted_from(it, view.port.network, target.called.ip())
             })
         });
         if !is_admitted {

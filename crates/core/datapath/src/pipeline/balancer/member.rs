@@ -304,6 +304,9 @@ fn check_new(
     let (balancer, key) = (service.balancer, &flow.original);
     let me = view.tenant.ports.get(view.id).filter(|_| member.port == Some(view.id));
     let served = (service, member, me.ok_or(DropReason::FlowCut)?);
+    if view.tenant.is_parted_from(balancer, view.port.network, member.address) {
+        return Err(DropReason::NoRoute);
+    }
     // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
     let check_as_outside = || {
         let called = tables::Service::new(key.protocol, member.protocol_port);

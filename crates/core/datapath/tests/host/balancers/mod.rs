@@ -11,6 +11,7 @@ mod late_flows;
 mod least_connections;
 mod limits;
 mod monitors;
+mod routers;
 mod stale_ends;
 mod streams;
 
