@@ -3,18 +3,31 @@
 #[path = "../commands/neutron.rs"]
 mod neutron;
 
+use std::{
+    net::{Ipv4Addr, UdpSocket},
+    sync::Mutex,
+    time::Duration,
+};
+
 use meshgate_client::Request;
+use meshgate_testkit::Receive;
+use serde_json::json;
 
 use self::neutron::Neutron;
 use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    namespace::Namespace,
     tenant::id,
 };
 
+/// Both tests import the same ports, and an agent looks for its devices in every namespace.
+static ALONE: Mutex<()> = Mutex::new(());
+
 #[test]
 fn running_guests_are_switched_over_on_their_own_devices_and_back() {
+    let _alone = ALONE.lock();
     let Some(cloud) = Cloud::start() else { return };
     let public = cloud.call(Request::get("/v2.0/networks"));
     cloud.call(Request::delete(format!("/v2.0/networks/{}", id(&public["networks"][0]))));
@@ -70,6 +83,82 @@ fn running_guests_are_switched_over_on_their_own_devices_and_back() {
 
     meshgate("import --undo");
     cloud.settle();
+    eventually("the agents have left only their first filter", || {
+        !cloud.fleet.run("tc qdisc show").contains("clsact")
+    });
     on_devices("tc qdisc delete dev TAP ingress; ip link set TAP master br-int");
     first.exchange(second.address(), second);
+}
+
+#[test]
+fn a_switched_guest_stays_off_its_old_network_on_any_device_and_any_host() {
+    let _alone = ALONE.lock();
+    let Some(mut cloud) = Cloud::start() else { return };
+    let public = cloud.call(Request::get("/v2.0/networks"));
+    cloud.call(Request::delete(format!("/v2.0/networks/{}", id(&public["networks"][0]))));
+    let neutron = Neutron::start();
+    let (guest, old) = (Guest::new(neutron.named("ports", "red-0")), Namespace::new());
+    let (device, path) = (guest.device(), format!("/v2.0/ports/{}", id(&guest.port)));
+    let (mac, address @ [a, b, c, _]) = (&guest.port["mac_address"], guest.address().octets());
+    cloud.fleet.run(&format!(
+        "ip link add br-int up type bridge; ip link add qvb up master br-int type veth peer eth0 netns {}",
+        old.name
+    ));
+    old.run(&format!(
+        "ip link set eth0 up; ip address add {a}.{b}.{c}.77/24 dev eth0; ip neighbour add {} lladdr {mac} dev eth0",
+        guest.address()
+    ));
+    let plug = |cloud: &Cloud| {
+        guest.plug_veth(cloud);
+        cloud.fleet.run(&format!("ip link set {device} master br-int"));
+        guest.run(&format!(
+            "ip link set eth0 address {mac} mtu 1370 up; ip address add {}/24 dev eth0; ip route add default via {a}.{b}.{c}.1",
+            guest.address()
+        ));
+    };
+    let listener = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 9)).unwrap());
+    let caller = old.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    listener.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let old_network_reaches_it = || {
+        caller.send_to(b"old", (Ipv4Addr::from(address), 9)).unwrap();
+        listener.receive(&mut [0; 8]).is_ok()
+    };
+    let is_bridged =
+        |cloud: &Cloud| cloud.fleet.run(&format!("ip link show {device}")).contains("master");
+    plug(&cloud);
+    cloud.operate(&neutron.import());
+    eventually("it is on the old network", old_network_reaches_it);
+    eventually("its host has looked", || {
+        cloud.call(Request::get("/meshgate/v1/status"))["ports_without_device"]
+            .to_string()
+            .contains(id(&guest.port))
+    });
+    cloud.fleet.run(&format!("ip link set {device} nomaster"));
+    guest.exchange(SERVER, &cloud.internet);
+
+    // libvirt puts a running guest's device back.
+    eventually("it has both filters", || {
+        cloud.fleet.run(&format!("tc filter show dev {device} egress")).contains("bpf")
+    });
+    let host = guest.port["binding:host_id"].as_str().unwrap();
+    cloud.kill(host);
+    cloud.fleet.run(&format!("ip link set {device} master br-int"));
+    assert!(!(0..3).any(|_| old_network_reaches_it()));
+    cloud.restart(host);
+    eventually("it is out again", || !is_bridged(&cloud));
+    guest.exchange(SERVER, &cloud.internet);
+
+    // Neither a new device nor an agent that starts has any mark to go by.
+    let log = cloud.dir.path().join(format!("logs/{host}-again.log"));
+    eventually("the store has the switch-over", || {
+        std::fs::read_to_string(&log).unwrap().contains("the store has its switch-over")
+    });
+    cloud.kill(host);
+    cloud.fleet.run(&format!("ip link delete {device}"));
+    plug(&cloud);
+    let other = if host == "host-0" { "host-1" } else { "host-0" };
+    cloud.call(Request::put(&path, &json!({"port": {"binding:host_id": other}})));
+    eventually("another host takes its new device out", || !is_bridged(&cloud));
+    guest.exchange(SERVER, &cloud.internet);
+    assert!(!old_network_reaches_it());
 }

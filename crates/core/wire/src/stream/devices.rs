@@ -42,6 +42,9 @@ pub struct Device {
     /// The host does not carry the port's provider network, as when that is [in doubt](meshgate_model::Network::is_in_doubt).
     #[schema(8)]
     pub is_cut_off: bool,
+    /// The host has taken it over from Neutron, and its config [lacks that](meshgate_model::PortDetail::is_switched).
+    #[schema(9)]
+    pub is_newly_switched: bool,
 }
 
 /// Makes a host's lists, and remembers from one to the next which devices [have started

@@ -263,12 +263,15 @@ impl<'a> Batch<'a> {
                         Ok(())
                     });
                 }
-                let ports = context.view.lacking_last_hosts(draft.tenant());
-                for (id, port) in ports.into_iter().take(UPKEEP_RECORDS) {
-                    let _ = draft.attempt(context, addresses, |edit| {
-                        edit.put(id, port);
-                        Ok(())
-                    });
+                for find in [crate::View::lacking_last_hosts, crate::View::unsaved_switchovers] {
+                    for (id, port) in
+                        find(context.view, draft.tenant()).into_iter().take(UPKEEP_RECORDS)
+                    {
+                        let _ = draft.attempt(context, addresses, |edit| {
+                            edit.put(id, port);
+                            Ok(())
+                        });
+                    }
                 }
                 let (view, tenant) = (context.view, draft.tenant());
                 let routers = mending::waiting_routers(tenant, |id| view.tenant(id));

@@ -73,6 +73,12 @@ fn on_operation(
     operation: &str,
     domain: &Domain,
 ) -> anyhow::Result<()> {
+    // libvirt has just put each device into the bridge that the guest's description names.
+    for device in domain.taps.iter().filter(|_| matches!(operation, "started" | "reconnect")) {
+        if let Err(error) = crate::net::keep_switched(&args.runs, device) {
+            eprintln!("cannot keep {device} from its old network: {error}");
+        }
+    }
     fs::create_dir_all(STATE_FOLDER)?;
     let incoming_file = Path::new(STATE_FOLDER).join(format!("{}.incoming", domain.uuid));
     let next_name = || Name::after(domain.name.as_ref(), &args.name);

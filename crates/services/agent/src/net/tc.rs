@@ -48,11 +48,7 @@ pub fn install(
     hook: Hook,
     program: &[Instruction],
 ) -> io::Result<()> {
-    let kind = match hook {
-        Hook::Ingress | Hook::SharedIngress => "ingress",
-        Hook::Egress => "clsact",
-    };
-    let qdisc = Message::NewQueueDiscipline(message(ifindex, kind, QDISC, TcHandle::INGRESS));
+    let qdisc = Message::NewQueueDiscipline(qdisc_for(ifindex, hook));
     match kernel.change(qdisc, NLM_F_CREATE | NLM_F_EXCL) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
         _ => {}
@@ -68,6 +64,19 @@ pub fn replace(
     program: &[Instruction],
 ) -> io::Result<()> {
     kernel.change(filter(ifindex, hook, program), NLM_F_REPLACE)
+}
+
+/// Deletes the qdisc that [`install`] makes for this hook, with its filters. It fails if the device has none, or the other kind.
+pub fn remove_all(kernel: &Kernel, ifindex: u32, hook: Hook) -> io::Result<()> {
+    kernel.change(Message::DelQueueDiscipline(qdisc_for(ifindex, hook)), 0)
+}
+
+fn qdisc_for(ifindex: u32, hook: Hook) -> TcMessage {
+    let kind = match hook {
+        Hook::Ingress | Hook::SharedIngress => "ingress",
+        Hook::Egress => "clsact",
+    };
+    message(ifindex, kind, QDISC, TcHandle::INGRESS)
 }
 
 /// In bytes a second, if its root qdisc is a token bucket filter.

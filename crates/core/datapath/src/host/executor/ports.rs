@@ -89,7 +89,7 @@ impl Executor {
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
                 Effect::ConfirmConfigAfter(time) => self.config.freshness.hurry(port.tenant, time),
-                Effect::SetImported(id) => sink.port_imported(port, id),
+                Effect::SetImported(id, is_switched) => sink.port_imported(port, id, is_switched),
                 Effect::SetPlacement(placement) => sink.port_placed(port, placement),
                 Effect::ProbeGuest => {
                     let probe = self.ports.get(index).and_then(sightings::probe);

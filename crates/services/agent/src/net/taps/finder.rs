@@ -4,6 +4,7 @@
 //! packet socket takes tens of milliseconds. The packet thread must wait for neither.
 
 use std::{
+    collections::BTreeSet,
     io,
     num::NonZeroU32,
     os::unix::net::UnixDatagram,
@@ -15,28 +16,31 @@ use std::{
     time::Duration,
 };
 
+use meshgate_model::ObjectRef;
 use meshgate_sys::{
     Keeper,
     links::{Link, Links},
 };
 use mio::Registry;
 
-use super::search::{self, Found, Search, Wanted};
+use super::{
+    search::{self, Found, Search, Wanted},
+    switchover::{Evidence, Side},
+};
 use crate::{
     args::TapSide,
     net::{Device, Source},
 };
 
 pub(super) enum Job {
-    Search(Wanted),
+    /// With those among them that are switched over.
+    Search(Wanted, BTreeSet<ObjectRef>),
     /// The device of this number and interface index seems closed by its hypervisor.
     Identify(usize, u32),
-    /// An imported port's device has changed. See [`Search::keeps`].
-    Review {
-        number: usize,
-        ifindex: u32,
-        has_settled: bool,
-    },
+    /// An imported port's device has changed, or has settled. See [`Search::review`].
+    Review { number: usize, ifindex: u32, evidence: Evidence },
+    /// The imported port of the device of this name and interface index has left. It comes after any review of that.
+    Release(String, u32),
     /// Events have been lost. It carries how many had been seen.
     Query(Vec<String>, u64),
 }
@@ -48,9 +52,10 @@ pub(super) enum Answer {
     Identified(usize, NonZeroU32),
     Reviewed {
         number: usize,
-        is_kept: bool,
+        side: Option<Side>,
     },
     Links(Vec<Link>, u64),
+    Released,
 }
 
 pub(super) struct Finder {
@@ -73,8 +78,8 @@ impl Finder {
         let ((jobs, queued), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         let to_close = start_closer(keeper.clone())?;
         let mut work = move |job| match job {
-            Job::Search(mut wanted) => {
-                let found = search.run(&mut wanted).into_iter().map(|found| {
+            Job::Search(mut wanted, switched) => {
+                let found = search.run(&mut wanted, switched).into_iter().map(|found| {
                     if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
                         keeper.keep(&found.file.file.raw);
                     }
@@ -84,8 +89,12 @@ impl Finder {
                 Answer::Found(found.collect())
             }
             Job::Identify(number, ifindex) => Answer::Identified(number, search::id_now(ifindex)),
-            Job::Review { number, ifindex, has_settled } => {
-                Answer::Reviewed { number, is_kept: search.keeps(ifindex, has_settled) }
+            Job::Review { number, ifindex, evidence } => {
+                Answer::Reviewed { number, side: search.review(ifindex, evidence) }
+            }
+            Job::Release(name, ifindex) => {
+                search.release(name, ifindex);
+                Answer::Released
             }
             Job::Query(names, seen) => {
                 Answer::Links(names.iter().filter_map(|name| links.query(name)).collect(), seen)

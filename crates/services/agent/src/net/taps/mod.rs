@@ -8,6 +8,7 @@ mod alias;
 mod filter;
 mod finder;
 mod guests;
+mod imported;
 mod names;
 mod owners;
 mod search;
@@ -18,10 +19,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -31,7 +29,6 @@ use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::stream::Device;
 use mio::Registry;
 
-pub use self::guests::GuestChange;
 use self::{
     filter::Filters,
     finder::{Answer, Finder, Job},
@@ -39,7 +36,9 @@ use self::{
     names::Names,
     owners::Owners,
     search::{Found, Peer, Search, Wanted},
+    switchover::{Evidence, Side, SwitchedPorts},
 };
+pub use self::{guests::GuestChange, switchover::keep_switched};
 use super::{DeviceFile, Source, assignment::home_of};
 use crate::{Args, args::TapSide, clock, runs::Reports};
 
@@ -49,9 +48,6 @@ use crate::{Args, args::TapSide, clock, runs::Reports};
 const RETRY_SHARE: u32 = 10;
 const MIN_RETRY: Duration = Duration::from_millis(5);
 const MAX_RETRY: Duration = Duration::from_secs(1);
-
-/// Neutron's switch takes a new device within so many seconds, if it is going to.
-const SETTLING_S: u64 = 60;
 
 /// How many events are kept during a search. Beyond that the kernel is asked again afterwards.
 const MAX_EVENTS: usize = 4096;
@@ -64,7 +60,10 @@ pub struct Taps {
     searching: Option<Vec<LinkEvent>>,
     has_ever_searched: bool,
     events_seen: u64,
-    filter_failures: Arc<AtomicU64>,
+    filters: Filters,
+    switched: SwitchedPorts,
+    /// The imported ports whose devices are attached or may be there already, with whose they are.
+    imported: imported::Devices,
     /// Each worker's.
     registries: Vec<Registry>,
     /// How many of those are in use.
@@ -104,8 +103,7 @@ impl Taps {
         let filters = Filters::start().context("cannot open a netlink socket")?;
         let reports =
             Reports::open(&args.runs, &args.name, registry).context("cannot watch --runs")?;
-        let (filter_failures, links) = (filters.failures(), Arc::new(links));
-        let search = Search::new(args, side, filters);
+        let (search, links) = (Search::new(args, side, filters.clone()), Arc::new(links));
         Ok(Self {
             refusals: search.refusals.clone(),
             finder: Finder::start(search, links.clone(), registry)
@@ -114,7 +112,9 @@ impl Taps {
             searching: None,
             has_ever_searched: false,
             events_seen: 0,
-            filter_failures,
+            filters,
+            switched: SwitchedPorts::new(&args.runs),
+            imported: imported::Devices::default(),
             has_new_port: false,
             registries: workers.iter().map(Registry::try_clone).collect::<Result<_, _>>()?,
             workers: workers.len(),
@@ -141,6 +141,7 @@ impl Taps {
     pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
         if !present {
             self.missing.remove(&port);
+            self.forget_import(port);
             self.detach(port);
             self.names.forget(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
@@ -176,8 +177,9 @@ impl Taps {
             if self.names.id(state.port) != state.port.uuid()
                 && let Some(&number) = self.numbers.get(&state.port)
             {
-                let has_settled = clock::unix_seconds() > state.since + SETTLING_S;
-                self.finder.ask(Job::Review { number, ifindex, has_settled });
+                let evidence =
+                    self.switched.get(state.port).map_or(Evidence::None, |_| Evidence::Switched);
+                self.finder.ask(Job::Review { number, ifindex, evidence });
             }
             if state.carrier == carrier {
                 continue;
@@ -213,17 +215,21 @@ impl Taps {
             return Some(Duration::ZERO);
         }
         let may_search = !self.missing.is_empty() && self.searching.is_none();
-        may_search.then_some(self.next_search).into_iter().chain(self.next_hook_check).min()
+        let others = self.next_hook_check.into_iter().chain(self.imported.next_settling());
+        may_search.then_some(self.next_search).into_iter().chain(others).min()
     }
 
     pub fn on_timer(&mut self, now: Duration) {
         self.check_hook(now);
+        self.review_settled(now);
         mem::take(&mut self.answers).into_iter().for_each(|answer| self.take_answer(answer, now));
         if self.missing.is_empty() || self.searching.is_some() || now < self.next_search {
             return;
         }
         let wanted = self.wanted();
-        self.finder.ask(Job::Search(wanted));
+        let switched =
+            wanted.values().copied().filter(|&it| self.switched.get(it).is_some()).collect();
+        self.finder.ask(Job::Search(wanted, switched));
         (self.searching, self.has_new_port) = (Some(Vec::new()), false);
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);
@@ -250,7 +256,9 @@ impl Taps {
                 for (found, link) in all {
                     if wanted.get(&self.names.of(found.port)) == Some(&found.port) {
                         ports.insert(found.port);
+                        let (port, owner) = (found.port, found.owner);
                         self.attach(found, link);
+                        owner.into_iter().for_each(|it| self.note_side(port, it, now));
                     } else {
                         self.finder.close(found.file);
                     }
@@ -265,15 +273,14 @@ impl Taps {
                     self.on_failure(device.port, &io::Error::other("it has been closed"), now);
                 }
             }
-            Answer::Reviewed { number, is_kept } => {
-                if let Some(device) = self.devices.get(&number).filter(|_| !is_kept) {
-                    self.on_failure(
-                        device.port,
-                        &io::Error::other("Neutron's switch has taken it"),
-                        now,
-                    );
+            Answer::Reviewed { number, side } => match self.port_of(number).zip(side) {
+                Some((port, Side::Neutron)) => {
+                    self.on_failure(port, &io::Error::other("Neutron's switch has taken it"), now)
                 }
-            }
+                Some((port, side)) => self.note_side(port, side, now),
+                None => {}
+            },
+            Answer::Released => {}
             Answer::Links(_, seen) if seen != self.events_seen => {
                 self.take_event(LinkEvent::Overflow, |_| true);
             }
@@ -292,7 +299,8 @@ impl Taps {
 
     /// `None` if the port has no device.
     pub fn state(&self, port: ObjectRef) -> Option<Device> {
-        self.states.get(&port).copied()
+        let is_newly_switched = self.switched.get(port) == Some(switchover::Record::Unsaved);
+        self.states.get(&port).map(|&it| Device { is_newly_switched, ..it })
     }
 
     /// The ports whose device is there and cannot be attached, each with the reason.
@@ -333,7 +341,7 @@ impl Taps {
 
     /// How often it could not keep a device's frames from the host's kernel.
     pub fn filter_failures(&self) -> u64 {
-        self.filter_failures.load(Relaxed)
+        self.filters.failures()
     }
 
     fn search_soon(&mut self, at: Duration) {
@@ -369,6 +377,7 @@ impl Taps {
                 self.finder.close(Arc::unwrap_or_clone(device.file));
             }
             self.states.remove(&port);
+            self.imported.on_detach(port);
             self.changed = true;
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{
     cell::LazyCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind},
     num::NonZeroU32,
@@ -16,7 +16,11 @@ use meshgate_sys::tun::{self, Kind};
 use meshgate_wire::offload::Framing;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::{alias, filter::Filters, switchover::Switchover};
+use super::{
+    alias,
+    filter::{Filters, Guard},
+    switchover::{Evidence, Side, Switchover},
+};
 use crate::{
     Args,
     args::TapSide,
@@ -33,6 +37,8 @@ pub(super) struct Search {
     namespaces: Option<PathBuf>,
     filters: Filters,
     switchover: Switchover,
+    /// The wanted ports that are switched over.
+    switched: BTreeSet<ObjectRef>,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
@@ -49,6 +55,8 @@ pub(super) struct Found {
     /// See [`Guest::device`](meshgate_datapath::Guest::device).
     pub id: NonZeroU32,
     pub peer: Peer,
+    /// If its port is imported.
+    pub owner: Option<Side>,
 }
 
 /// What is at a device's other end.
@@ -73,12 +81,14 @@ impl Search {
             namespaces,
             filters,
             switchover: Switchover::default(),
+            switched: BTreeSet::new(),
             last_problem: None,
         }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
-    pub fn run(&mut self, wanted: &mut Wanted) -> Vec<Found> {
+    pub fn run(&mut self, wanted: &mut Wanted, switched: BTreeSet<ObjectRef>) -> Vec<Found> {
+        self.switched = switched;
         let mut found = Vec::new();
         self.switchover.retain(|name| wanted.contains_key(name));
         self.here(true, wanted, &mut found);
@@ -92,12 +102,25 @@ impl Search {
         found
     }
 
-    /// Whether an imported port's device, which has changed, stays attached. Otherwise it goes back to Neutron.
-    pub fn keeps(&mut self, ifindex: u32, has_settled: bool) -> bool {
-        let Ok(kernel) = Kernel::open() else { return true };
-        let neutrons =
-            kernel.link(ifindex).filter(|it| !self.switchover.is_ours(&kernel, it, has_settled));
-        neutrons.map(|link| self.filters.lift(link.name, ifindex)).is_none()
+    /// Whose an imported port's attached device is now, and gives it the filters for that. `None` if it is gone.
+    pub fn review(&mut self, ifindex: u32, evidence: Evidence) -> Option<Side> {
+        let kernel = Kernel::open().ok()?;
+        let link = kernel.link(ifindex)?;
+        let side = self.switchover.judge(&kernel, &link, evidence);
+        match side {
+            Side::Neutron => self.filters.set(link.name, ifindex, Guard::Lifted),
+            // The frames of a TAP whose file the agent holds are for the kernel.
+            Side::Meshgate if self.side == TapSide::Link || link.is_veth => {
+                self.filters.set(link.name, ifindex, Guard::BothWays)
+            }
+            Side::Meshgate | Side::Unsettled => {}
+        }
+        Some(side)
+    }
+
+    /// Lets a bridge reach a device again.
+    pub fn release(&self, name: String, ifindex: u32) {
+        self.filters.set(name, ifindex, Guard::Left);
     }
 
     fn elsewhere(&mut self, folder: &Path, wanted: &mut Wanted, found: &mut Vec<Found>) {
@@ -120,12 +143,14 @@ impl Search {
         wanted.retain(|name, &mut port| {
             let Some(ifindex) = tun::index(name) else { return true };
             let Ok(kernel) = &*kernel else { return true };
-            let is_imported = *name != port.tap_name();
-            if is_imported
-                && kernel
-                    .link(ifindex)
-                    .is_none_or(|link| !self.switchover.is_ours(kernel, &link, false))
-            {
+            let mut owner = None;
+            if *name != port.tap_name() {
+                let Some(link) = kernel.link(ifindex) else { return true };
+                let evidence =
+                    if self.switched.contains(&port) { Evidence::Switched } else { Evidence::None };
+                owner = Some(self.switchover.judge(kernel, &link, evidence));
+            }
+            if owner == Some(Side::Neutron) {
                 return true;
             }
             let (file, side) = match self.attach(name) {
@@ -141,7 +166,9 @@ impl Search {
                 return true;
             };
             if side == TapSide::Link && is_own_namespace {
-                self.filters.add(name.clone(), ifindex);
+                let guard =
+                    if owner == Some(Side::Meshgate) { Guard::BothWays } else { Guard::FromGuest };
+                self.filters.set(name.clone(), ifindex, guard);
             }
             let id = identify(ifindex, side, Some(&link));
             let peer = if side == TapSide::File || link.is_veth {
@@ -151,7 +178,7 @@ impl Search {
             };
             let mut file = net::Device::new(file, Framing::Ethernet);
             file.offers_ufo = !link.is_veth;
-            found.push(Found { port, name: name.clone(), file, side, ifindex, id, peer });
+            found.push(Found { port, name: name.clone(), file, side, ifindex, id, peer, owner });
             false
         });
     }

@@ -1,44 +1,131 @@
 //! Whether an imported port's device is still Neutron's.
 //!
 //! Being in a bridge does not tell. A new device is in none until Neutron's switch has heard of it, and libvirt puts
-//! a running guest's back into its old one at each restart. So a device that has been switched over is marked.
+//! a switched guest's into its old one at each start of that guest or of libvirt. So a switch-over is
+//! [saved with the port](meshgate_model::PortDetail::is_switched). Until then, only a mark on its device shows it.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use meshgate_model::ObjectRef;
 
 use super::filter;
 use crate::net::routes::{Kernel, Link};
 
-/// The mark is the device's group, which lasts as long as libvirt remembers its bridge.
+/// The mark is the device's group.
 const SWITCHED: u32 = 77;
+
+/// Whose an imported port's device is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Neutron,
+    /// It is in no bridge, and is served. But Neutron's switch may yet take it.
+    Unsettled,
+    Meshgate,
+}
+
+/// What is known beside the device's own state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Evidence {
+    None,
+    /// Neutron's switch has had the time to take it.
+    Settled,
+    /// Its port has been switched over.
+    Switched,
+}
 
 /// The index of each wanted device that was last seen in a bridge, by name.
 #[derive(Default)]
 pub(super) struct Switchover(BTreeMap<String, u32>);
 
 impl Switchover {
-    /// A device has been switched if it has left a bridge, or if it `has_settled` outside any.
-    pub fn is_ours(&mut self, kernel: &Kernel, link: &Link, has_settled: bool) -> bool {
-        let has_left = self.0.remove(&link.name) == Some(link.index) && !link.is_bridged;
+    /// A device has been switched if it has left a bridge, or has settled outside any. It is then marked, and taken out.
+    pub fn judge(&mut self, kernel: &Kernel, link: &Link, evidence: Evidence) -> Side {
+        let has_left = self.0.remove(&link.name) == Some(link.index);
         // The way back to Neutron removes the filter, and leaves the mark.
-        let is_marked = link.group == SWITCHED && filter::is_on(kernel, link.index);
-        if !(is_marked || has_left || has_settled) {
-            self.0.extend(link.is_bridged.then(|| (link.name.clone(), link.index)));
-            return !link.is_bridged;
+        let is_switched = evidence == Evidence::Switched
+            || link.group == SWITCHED && filter::is_on(kernel, link.index)
+            || !link.is_bridged && (has_left || evidence == Evidence::Settled);
+        if is_switched {
+            take(kernel, link);
+            Side::Meshgate
+        } else if link.is_bridged {
+            self.0.insert(link.name.clone(), link.index);
+            Side::Neutron
+        } else {
+            Side::Unsettled
         }
-        if link.group != SWITCHED
-            && let Err(error) = kernel.set_group(link.index, SWITCHED)
-        {
-            tracing::warn!(device = link.name, %error, "cannot mark it as switched over");
-        }
-        if link.is_bridged
-            && let Err(error) = kernel.leave_bridge(link.index)
-        {
-            tracing::error!(device = link.name, %error, "it is in its old bridge again; take it out");
-        }
-        true
     }
 
     pub fn retain(&mut self, is_wanted: impl Fn(&str) -> bool) {
         self.0.retain(|name, _| is_wanted(name));
     }
+}
+
+fn take(kernel: &Kernel, link: &Link) {
+    if link.group != SWITCHED
+        && let Err(error) = kernel.set_group(link.index, SWITCHED)
+    {
+        tracing::warn!(device = link.name, %error, "cannot mark it as switched over");
+    }
+    if link.is_bridged
+        && let Err(error) = kernel.leave_bridge(link.index)
+    {
+        tracing::error!(device = link.name, %error, "it is in its old bridge again; take it out");
+    }
+}
+
+/// Whether the store has a port's switch-over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Record {
+    Unsaved,
+    Saved,
+}
+
+/// The switched ports of this host. Each has an empty file among the runs, which tells the hook while the agent is down.
+pub(super) struct SwitchedPorts {
+    records: BTreeMap<ObjectRef, Record>,
+    folder: PathBuf,
+}
+
+impl SwitchedPorts {
+    pub fn new(runs: &Path) -> Self {
+        Self { records: BTreeMap::new(), folder: runs.to_owned() }
+    }
+
+    pub fn get(&self, port: ObjectRef) -> Option<Record> {
+        self.records.get(&port).copied()
+    }
+
+    pub fn set(&mut self, port: ObjectRef, device: &str, record: Record) {
+        if self.records.insert(port, record).is_none()
+            && let Err(error) = fs::write(note_for(&self.folder, device), "")
+        {
+            tracing::warn!(device, %error, "cannot tell libvirt's hook that it is switched over");
+        }
+    }
+
+    /// Also removes a file that an earlier agent has left.
+    pub fn forget(&mut self, port: ObjectRef, device: &str) {
+        self.records.remove(&port);
+        _ = fs::remove_file(note_for(&self.folder, device));
+    }
+}
+
+fn note_for(runs: &Path, device: &str) -> PathBuf {
+    runs.join(format!("{device}.switched"))
+}
+
+/// For libvirt's hook: parts a device from its old network, if the agent has noted that its port is switched over.
+pub fn keep_switched(runs: &Path, device: &str) -> io::Result<()> {
+    if !note_for(runs, device).exists() {
+        return Ok(());
+    }
+    let kernel = Kernel::open()?;
+    let link = kernel.link_named(device).ok_or(io::ErrorKind::NotFound)?;
+    take(&kernel, &link);
+    filter::Guard::BothWays.set(&kernel, link.index)
 }

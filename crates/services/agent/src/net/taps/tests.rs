@@ -232,7 +232,7 @@ impl Site {
     fn imported(case: &str, is_bridged: bool) -> Option<(Self, ObjectRef)> {
         let (mut site, id) = (Self::with_tap(case)?, uuid::Uuid::from_u128(7));
         let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
-        site.taps.names.keep(port, id);
+        site.taps.set_imported(port, id, false, site.now);
         site.name = site.taps.names.of(port);
         let master = if is_bridged { "master old" } else { "nomaster" };
         assert!(
@@ -274,7 +274,7 @@ fn a_switched_device_is_taken_out_of_its_old_bridge_again() {
         if restarts {
             let id = site.taps.names.id(port);
             site.restart();
-            site.taps.names.keep(port, id);
+            site.taps.set_imported(port, id, false, site.now);
         }
         site.work_until("it is ours", |it| !it.is_bridged() && it.taps.state(port).is_some());
     }
@@ -286,4 +286,48 @@ fn a_new_device_that_neutrons_switch_takes_late_is_left_to_it() {
     assert!(ip(&format!("link set {} master old", site.name)));
     site.work_until("it is let go", |it| it.taps.state(port).is_none());
     assert!(site.is_bridged());
+}
+
+#[test]
+fn a_switched_ports_next_device_is_taken_out_of_the_old_bridge_by_the_agent_or_the_hook() {
+    let Some((mut site, port)) = Site::imported("again", true) else { return };
+    let (id, name) = (site.taps.names.id(port), site.name.clone());
+    let qemu = site.start_hypervisor();
+    assert!(ip(&format!("link set {name} nomaster")));
+    site.work_until("it is reported", |it| {
+        it.taps.state(port).is_some_and(|it| it.is_newly_switched)
+    });
+    drop(qemu);
+    let make_again = || {
+        let steps = ["link delete NAME", "tuntap add NAME mode tap", "link set NAME up master old"];
+        assert!(steps.iter().all(|it| ip(&it.replace("NAME", &name))));
+    };
+    make_again();
+    keep_switched(site.runs.path(), &name).unwrap();
+    assert!(!site.is_bridged());
+
+    make_again();
+    site.restart();
+    site.taps.set_imported(port, id, true, site.now);
+    site.work_until("it is ours", |it| !it.is_bridged() && it.taps.state(port).is_some());
+    assert!(!site.taps.state(port).unwrap().is_newly_switched);
+
+    site.taps.set_present(port, false, site.now);
+    make_again();
+    keep_switched(site.runs.path(), &name).unwrap();
+    assert!(site.is_bridged(), "its port has gone back to Neutron");
+}
+
+#[test]
+fn a_device_that_is_in_no_bridge_from_the_start_settles_as_switched_once_its_guest_runs() {
+    let Some((mut site, port)) = Site::imported("settled", false) else { return };
+    let group = |it: &Site| crate::net::Kernel::open().unwrap().link_named(&it.name).unwrap().group;
+    site.work_until("it is attached", |it| it.taps.state(port).is_some());
+    site.now += Duration::from_secs(60);
+    site.work_until("it is marked", |it| group(it) == 77);
+    assert!(!site.taps.state(port).unwrap().is_newly_switched);
+    let _qemu = site.start_hypervisor();
+    site.work_until("it is reported", |it| {
+        it.taps.state(port).is_some_and(|it| it.is_newly_switched)
+    });
 }

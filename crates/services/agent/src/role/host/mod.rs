@@ -79,13 +79,15 @@ impl HostShell {
             .with_bounds(folders.bounds()?)
             .with_meters(folders.meters()?);
         let table = host.continuity(clock::now()).table;
+        // Nobody bills an emulated VM, and thousands of their hosts share a disk.
+        let meter_file = args.taps.map(|_| folders.runtime_file(crate::folders::METERS));
         Ok(Self {
             host,
             tag: HostTag::of(&args.name),
             vms,
             read_losses: Losses::default(),
             stalls: Default::default(),
-            saved_meters: saved_meters::SavedMeters::read(&folders.disk, table),
+            saved_meters: saved_meters::SavedMeters::read(&folders.disk, table, meter_file),
         })
     }
 }
@@ -533,8 +535,8 @@ impl Sink for Outputs<'_> {
             .or_else(|| self.vms.taps.as_mut()?.take_report(port, id))
     }
 
-    fn port_imported(&mut self, port: ObjectRef, id: uuid::Uuid) {
-        self.vms.taps.iter_mut().for_each(|taps| taps.names.keep(port, id));
+    fn port_imported(&mut self, port: ObjectRef, id: uuid::Uuid, is_switched: bool) {
+        self.vms.taps.iter_mut().for_each(|it| it.set_imported(port, id, is_switched, self.now));
     }
 
     fn port_trunked(&mut self, port: ObjectRef, place: Option<(ObjectRef, u16)>) {
