@@ -242,6 +242,11 @@ impl Topology {
         self.tables.way_to_balancer(balancer, vip).is_some()
     }
 
+    /// See [`Tenant::is_parted_from`].
+    pub fn is_parted_from(&self, balancer: &Balancer, network: Id, address: IpAddr) -> bool {
+        self.tables.is_parted_from(balancer, network, address)
+    }
+
     /// See [`Tenant::filter_of_vip`].
     pub fn filter_of(&self, balancer: &Balancer) -> Option<Id> {
         self.tables.filter_of_vip(balancer.floating.as_ref()?)

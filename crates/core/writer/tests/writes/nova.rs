@@ -809,7 +809,8 @@ fn a_hypervisor_without_the_hook_gets_no_new_binding_and_keeps_those_that_it_has
     ["host-0", "host-1"].into_iter().for_each(|host| set_hook_missing(&mut vm, host));
     assert_eq!(vm.on_binding("PUT", "host-1/activate"), 200);
     vm.edit(json!({"binding:host_id": "host-1"}));
-    vm.edit(json!({"binding:host_id": "host-0"}));
+    let back = json!({"port": {"binding:host_id": "host-0"}});
+    assert_eq!(vm.rig.run(0, write("admin", "PUT", &vm.path, back, None)).response.status, 409);
 }
 
 #[test]

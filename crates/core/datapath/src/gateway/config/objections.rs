@@ -66,10 +66,14 @@ impl Config {
         if let Some(member) = member {
             let service = self.service(to.tenant, key).ok()?;
             let (balancer, vip) = (service.balancer, service.balancer.vip_like(key.source)?);
-            key.destination_port = service.member(member)?.0.protocol_port;
+            let member = service.member(member)?.0;
+            key.destination_port = member.protocol_port;
             owner_id = balancer.port;
             if let Some(via) = balancer.floating.filter(|it| it.public == key.destination) {
                 way = topology.way_in(via.router, vip);
+            }
+            if topology.is_parted_from(balancer, port.network, member.address) {
+                way = WayIn::Down;
             }
             if !balancer.keeps_source {
                 (key.source, groups) = (vip, self.groups(ObjectRef { id: balancer.port, ..to }));
