@@ -8,6 +8,7 @@ use std::{
 };
 
 /// Expects `check` to panic, because of the bug whose heading in docs/known-issues.md has the anchor `bug`.
+/// A limit that no design can lift has its heading on the page that it concerns.
 ///
 /// Keep the set-up and any control outside `check`, where a failure is still a failure. Call it
 /// from the test's own thread.

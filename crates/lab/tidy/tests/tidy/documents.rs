@@ -28,7 +28,10 @@ fn anchor(heading: &str) -> String {
 #[test]
 fn every_expected_failure_is_a_known_issue_and_every_test_there_exists() {
     let page = std::fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
-    let issues = Vec::from_iter(page.lines().filter(|it| it.starts_with("### ")).map(anchor));
+    // A limit that no design can lift has its heading on the page that it concerns.
+    let pages = files(&root().join("docs"), ".md");
+    let lines = pages.iter().flat_map(|it| it.1.lines());
+    let issues = Vec::from_iter(lines.filter(|it| it.starts_with("### ")).map(anchor));
     let sources = files(&root().join("crates"), ".rs").into_iter();
     let code: String =
         sources.filter(|(path, _)| !path.ends_with("known_bugs.rs")).map(|it| it.1).collect();
