@@ -46,7 +46,8 @@ impl View<'_> {
             let needed = || tenant.unjudged.last_for(receiver.id(), tenant.revoked());
             is_doubted.then(|| Objection::unsure(tenant.version, needed()))
         };
-        receiver.has_port_security().then(refusal).flatten().or_else(doubt)
+        let may_refuse = receiver.has_port_security() || plan.marks == Some(BetweenHosts::ToMember);
+        may_refuse.then(refusal).flatten().or_else(doubt)
     }
 
     fn refusal(
