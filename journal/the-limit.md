@@ -59,6 +59,7 @@ The method was tried by stopping one of 10 or 20 "machines" on loopback, with al
 - **16 of 104 were still not shared.** Their hosts and gateways were sound, but the stopped machine emulated their outside server. That machine now counts as an end, and all 55 of the next run were shared.
 - **Sound machines looked slow.** A sixteenth of a machine's pings are with any one peer, so a stopped peer raised the p99 of three others from 2 ms to 17, and the maximum of eight to 4.4 s.
   The list of machines now takes the shorter of two pings with different peers, which gave 4,022 ms for the stopped one and at most 3.4 for the others.
+- **A floating IP's limit was nearly a constant,** 16 and 17 ms on 108 machines, because it used typical round trips. Its probes choose their gateway, so it now has that machine's and the host's at that moment.
 
-In that last run the p99 of all changes was 4,752 ms, and the limit's 2,873. An edit's limit is only half of a stall, because it counts half a round trip to the stopped machine.
+In the last run on loopback the p99 of all changes was 4,752 ms, and the limit's 2,873. An edit's limit is only half of a stall, because it counts half a round trip to the stopped machine.
 That is too low when a machine stands still, and right when its link is slow. Pings cannot tell the two apart without trusting the clocks, so it stays.

@@ -15,7 +15,7 @@ pub struct BenchArgs {
     /// Overrides a key after scaling, such as traffic.connections_per_s=50000 or event.0.vms=10
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub sets: Vec<String>,
-    /// The folder for report.json, report.html and this machine's result file
+    /// The folder for report.json, report.html, time.md and this machine's result file
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
     /// Where the store's disks lie during the run [default: in the --out folder]
@@ -84,7 +84,7 @@ pub struct MergeArgs {
     /// Each machine's `machine-N.result`, or folders to search for them
     #[arg(required = true, value_name = "PATH")]
     pub paths: Vec<PathBuf>,
-    /// The folder for report.json and report.html
+    /// The folder for report.json, report.html and time.md
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
 }

@@ -10,6 +10,7 @@ use std::fmt::Display;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use self::plot::{Plot, Scale};
+use crate::markdown;
 use crate::report::{MIN_SAMPLES_FOR_P99, Report, Second};
 use crate::summary::{self, millis, number, percent};
 
@@ -24,7 +25,7 @@ pub fn render(report: &Report) -> String {
                 title { "Meshgate: " (summary::title(report)) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body { (headline(report)) (figures(report)) (over_time(report)) (machines(report)) (details(report)) }
+            body { (headline(report)) (figures(report)) (breakdown(report)) (over_time(report)) (machines(report)) (details(report)) }
         }
     }
     .into_string()
@@ -64,6 +65,16 @@ fn figures(report: &Report) -> Markup {
             @for (kind, count) in &report.violations {
                 tr { th { (kind) } td { (count) } td.meaning { (words::violation(kind)) } }
             }
+        }
+    }
+}
+
+fn breakdown(report: &Report) -> Markup {
+    html! {
+        @if let Some(breakdown) = &report.breakdown {
+            h2 { "Where the time goes" }
+            pre { (markdown::beside_the_limit(breakdown)) }
+            p { a href="time.md" { "time.md" } " has each kind's phases, what the machines did, and why the last were last." }
         }
     }
 }
