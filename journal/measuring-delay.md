@@ -31,6 +31,9 @@ So it may cost the API servers a quarter more at that rate, though in two of the
 But most of a slow probe's time is its way there and back, and if the first probe is answered, no pause was added at all. Each prober now records the real gap before the probe that worked.
 The table takes each gap off, finds the latest again, and shows that beside the measured time. Between four loopback machines it was 2.0 ms of 29 at the median, and 3.7 at p99.
 
+A new VM's own first probe is always lost: it is due when the VM starts, and the VM may send only once its host has echoed its attachment. Probing again at that echo would save
+one pause at most, which the table already takes off, so it was not built.
+
 The pace itself was left alone. More probes lengthen the queues that they wait in, and earlier runs would no longer compare.
 
 ## Places and threads

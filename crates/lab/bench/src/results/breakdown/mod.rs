@@ -22,7 +22,7 @@ use super::{
 use crate::{
     api_driver::{Attempt, AttemptResult, InServer, Polls},
     clock::{millis, seconds},
-    report::{Breakdown, ChangeGroup, Phase, WeightedSpread},
+    report::{Breakdown, ChangeGroup, NEVER_MS, Phase, WeightedSpread},
 };
 
 const WINDOW: Micros = 10 * SECOND;
@@ -125,8 +125,9 @@ fn worst_window(plan: &Plan, members: &[(&Course<'_>, f64)]) -> (f64, Micros) {
     p99s.fold((0.0, plan.warm_at), |worst, next| if next.0 > worst.0 { next } else { worst })
 }
 
-/// The mean of each stretch, over the fastest 90%.
+/// The mean of each stretch, over the fastest 90% of those that took effect.
 fn spent(mut courses: Vec<&Course<'_>>) -> Vec<(String, f64)> {
+    courses.retain(|course| course.ms < NEVER_MS);
     courses.sort_by(|a, b| a.ms.total_cmp(&b.ms));
     courses.truncate((courses.len() * 9).div_ceil(10));
     let mut means = Vec::new();
