@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
+use ipnet::IpNet;
 use meshgate_model::Mac;
 use meshgate_wire::packet::{Arp, ArpOperation, EtherType, Ethernet, Ip, Transport, icmpv6};
 
@@ -108,4 +109,30 @@ impl Discovery {
         let Kind::Redirect(address, mac) = self.kind else { return None };
         Some((address, mac?))
     }
+}
+
+/// The MAC of the router or the bound port that has an address on a VM's network.
+pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
+    let (tenant, network, address) = (view.tenant, view.port.network, address.into());
+    if let Some(interface) = tenant.interfaces.with_address(network, address) {
+        return Some(interface.mac);
+    }
+    if let Some(mac) = view.balancer_mac(address) {
+        return Some(mac);
+    }
+    let is_routers = |&mac: &Mac| tenant.interfaces.with_mac(network, mac, address).is_some();
+    if let Some(mac) = Mac::of_link_local(address).filter(is_routers) {
+        return Some(mac);
+    }
+    if tenant.ports.is_on_machine(network, address) {
+        return tenant.ports.fixed_owner(network, address).map(|(_, mac)| mac);
+    }
+    let off_subnet = if address.is_ipv4() { 31 } else { 127 };
+    let length = subnet_with(view, address).map_or(off_subnet, |cidr| cidr.prefix_len());
+    tenant.ports.owner(network, address, length).map(|(_, mac)| mac)
+}
+
+pub fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
+    let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| view.tenant.cidr(ip.subnet));
+    subnets.find(|cidr| cidr.contains(&address))
 }

@@ -3,11 +3,10 @@
 //! A stage of the pipeline need know none of it. Any flow that it opens and that
 //! [belongs to a run](Flow::belongs_to_run) follows the guest, and is used only while that is right.
 
-use std::net::{IpAddr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
-use meshgate_model::Port;
 use meshgate_wire::{
-    packet::{Arp, EtherType, Ethernet, Ip, Transport, protocol},
+    packet::{Ethernet, Ip, Transport, protocol},
     tunnel::{BetweenHosts, End, Header},
 };
 
@@ -16,7 +15,7 @@ use super::{
     renewal, sightings,
     stage::StageView,
     verdict::{SideEffect, Verdict},
-    view::{Frame, HostView},
+    view::HostView,
 };
 use crate::{
     DropReason,
@@ -40,7 +39,7 @@ pub enum Source<'a> {
     Peer(&'a Header),
 }
 
-/// What a frame with that [`link_of_guest`] shows about the port's guest. The port must hear that before the frame
+/// What a frame with that [link](sightings::link_of_guest) shows about the port's guest. The port must hear that before the frame
 /// is decided. It first `came` here at that time, and has `waited` in the agent's queues.
 #[inline(always)]
 pub fn before(
@@ -71,28 +70,6 @@ pub fn before(
     } else if has_arrived {
         effects.push(SideEffect::Port(local.index(), Event::Reconcile));
     }
-}
-
-/// A frame's header with the port's own MAC as its source, if the guest has sent it. The host's own kernel sends on a TAP device
-/// too, but from another MAC and from none of the port's addresses, or see [`Frame::link_unless_kernels`].
-#[inline(always)]
-pub fn link_of_guest(local: &LocalPort, frame: &Frame) -> Option<Ethernet> {
-    let (port, link) = local.config.as_ref().zip(frame.link_unless_kernels())?;
-    let is_guests = matches!(
-        link.ether_type,
-        EtherType::IPV4 | EtherType::IPV6 | EtherType::ARP | EtherType::RARP
-    ) && (link.source == port.mac || is_from_other_mac_of(port, link, frame));
-    is_guests.then_some(Ethernet { source: port.mac, ..link })
-}
-
-fn is_from_other_mac_of(port: &Port, link: Ethernet, frame: &Frame) -> bool {
-    let source = || match link.ether_type {
-        EtherType::ARP => Some(Arp::parse(frame.payload()).ok()?.sender_ip.into()),
-        _ => Some(frame.packet()?.source()),
-    };
-    port.address_pairs.iter().any(|it| it.mac == link.source)
-        || !port.port_security
-            && source().is_some_and(|it: IpAddr| port.fixed_ips.iter().any(|ip| ip.address == it))
 }
 
 /// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.

@@ -1,10 +1,11 @@
 //! Where a guest runs while a move is prepared, for the API servers, which end a move that Nova has left open.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::{Generation, ObjectRef};
+use meshgate_model::{Generation, ObjectRef, Port};
+use meshgate_wire::packet::{Arp, EtherType, Ethernet};
 
-use super::view::HostView;
+use super::view::{Frame, HostView};
 use crate::{
     ports::{LocalPort, Phase},
     services::ndp,
@@ -144,4 +145,26 @@ pub fn probe(local: &LocalPort) -> Option<Vec<u8>> {
     let request = [8, 6, 0, 1, 8, 0, 6, 4, 0, 1];
     let addresses = [&PROBE_MAC[..], &[0; 4], &[0; 6], &address.octets()].concat();
     Some([&port.mac.0[..], &PROBE_MAC, &request, &addresses].concat())
+}
+
+/// A frame's header with the port's own MAC as its source, if the guest has sent it. The host's own kernel sends on a TAP device
+/// too, but from another MAC and from none of the port's addresses, or see [`Frame::link_unless_kernels`].
+#[inline(always)]
+pub fn link_of_guest(local: &LocalPort, frame: &Frame) -> Option<Ethernet> {
+    let (port, link) = local.config.as_ref().zip(frame.link_unless_kernels())?;
+    let is_guests = matches!(
+        link.ether_type,
+        EtherType::IPV4 | EtherType::IPV6 | EtherType::ARP | EtherType::RARP
+    ) && (link.source == port.mac || is_from_other_mac_of(port, link, frame));
+    is_guests.then_some(Ethernet { source: port.mac, ..link })
+}
+
+fn is_from_other_mac_of(port: &Port, link: Ethernet, frame: &Frame) -> bool {
+    let source = || match link.ether_type {
+        EtherType::ARP => Some(Arp::parse(frame.payload()).ok()?.sender_ip.into()),
+        _ => Some(frame.packet()?.source()),
+    };
+    port.address_pairs.iter().any(|it| it.mac == link.source)
+        || !port.port_security
+            && source().is_some_and(|it: IpAddr| port.fixed_ips.iter().any(|ip| ip.address == it))
 }

@@ -11,9 +11,8 @@ use meshgate_wire::{
 };
 
 use super::{
+    broadcast::{self, Traffic},
     discovery::{self, Discovery},
-    local::arp,
-    segment::{self, Traffic},
     view::Frame,
 };
 use crate::{
@@ -72,9 +71,9 @@ struct Guard<'a> {
 impl Guard<'_> {
     #[inline(never)]
     fn check(self, link: Ethernet, frame: &Frame) -> Result<Scope, DropReason> {
-        segment::check_tag(self.view, link)?;
+        broadcast::check_tag(self.view, link)?;
         if self.port.has_port_security()
-            && frame.packet().is_some_and(|it| segment::configures(&it))
+            && frame.packet().is_some_and(|it| broadcast::configures(&it))
         {
             return Err(DropReason::RogueServer);
         }
@@ -95,7 +94,7 @@ impl Guard<'_> {
             return require(message.is_solicitation()).map(|()| Scope::Host);
         }
         let is_true = |(address, mac)| {
-            self.may_claim(address, mac) || arp::resolve(self.view, address) == Some(mac)
+            self.may_claim(address, mac) || discovery::resolve(self.view, address) == Some(mac)
         };
         require(message.next_hop().is_none_or(is_true)).map(|()| scope)
     }
@@ -103,10 +102,11 @@ impl Guard<'_> {
     fn check_packet(self, link: Ethernet, packet: Ip<&[u8]>) -> Result<Scope, DropReason> {
         let (view, network, source) = (self.view, self.port.network(), packet.source());
         if is_dhcp_request(&packet) {
-            require(segment::dhcp_client(&packet).is_none_or(|it| !self.is_other_projects(it)))?;
+            require(broadcast::dhcp_client(&packet).is_none_or(|it| !self.is_other_projects(it)))?;
         }
         // On a wire, only its MAC tells the receivers which project a server is in.
-        if self.is_guests() && view.tenant.wire(network).is_some() && segment::configures(&packet) {
+        if self.is_guests() && view.tenant.wire(network).is_some() && broadcast::configures(&packet)
+        {
             require(self.ports.has_own_mac(view.id, link.source))?;
         }
         // VRRP with a virtual MAC sends its advertisements from that and the port's own address.

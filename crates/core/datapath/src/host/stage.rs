@@ -1,8 +1,8 @@
 //! What a stage may read.
 
 use super::{
-    balancer::Balancer, gateways::Gateways, neighbours::Neighbours, queue::Queues,
-    segment::Replicator, view::HostView,
+    balancer::Balancer, broadcast::Replicator, gateways::Gateways, neighbours::Neighbours,
+    queue::Queues, view::HostView,
 };
 use crate::recovery::Renewals;
 

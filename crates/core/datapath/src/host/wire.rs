@@ -6,13 +6,13 @@ use meshgate_model::{Direction, Id, ObjectRef, Project, has_link_scope};
 use meshgate_wire::packet::Ethernet;
 
 use super::{
-    addresses::AddressEvent,
     bridge::{is_group_query, port_with, verdict},
+    broadcast::Traffic,
     discovery::{Discovery, Kind},
     local::opaque,
-    segment::{self, Traffic},
+    segment,
     stage::StageView,
-    verdict::{Action, SideEffect, Target, Verdict},
+    verdict::{Action, AddressEvent, SideEffect, Target, Verdict},
     view::Frame,
 };
 use crate::{

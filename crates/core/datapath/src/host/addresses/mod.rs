@@ -24,15 +24,14 @@ use std::{
 };
 
 use ipnet::IpNet;
-use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
+use meshgate_model::{HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
 pub use parts::Parts;
 
 use self::candidacy::{Candidacy, ROUND, SILENT_ROUNDS};
-use super::{discovery::Discovery, verdict::SideEffect};
+use super::verdict::{AddressEvent, Review, SideEffect, Statement};
 use crate::{
     DropReason,
     migration::Message,
-    ports::Event,
     tables::Tenant,
     time::{Millis, Time},
     witness::Witness,
@@ -54,81 +53,6 @@ const MAX_ASKERS: usize = 4_096;
 
 /// How often the cached addresses that routers use are asked for again.
 const SWEEP_GAP: Millis = Millis(5_000);
-
-/// A guest says that it has an address.
-#[derive(Clone, Copy, Debug)]
-pub struct Statement {
-    pub address: IpAddr,
-    pub mac: Mac,
-    /// It is a gratuitous ARP, or an unsolicited neighbour advertisement.
-    pub is_announcement: bool,
-}
-
-impl From<Statement> for Message {
-    fn from(Statement { address, mac, is_announcement }: Statement) -> Self {
-        Self::Has { address, mac, is_announcement }
-    }
-}
-
-/// Each is about one port.
-#[derive(Debug)]
-pub enum AddressEvent {
-    /// By its guest, on this host.
-    Stated(Statement),
-    /// The same, of one of its fixed IPs.
-    StatedFixed(Statement),
-    /// The same, by way of its own host.
-    Reported(Statement),
-    /// That host says that it has made these.
-    Claims(HostRef, Vec<AddressClaim>),
-    /// That host asks whether its guest has this address.
-    WhoHas(HostRef, IpAddr),
-    /// Its own host says that its guest does not answer for this address.
-    Lacks(IpAddr),
-    /// That host gets no answer from its own about this address.
-    Witness(HostRef, IpAddr),
-    /// Nor does a gateway, or a third host.
-    Unanswered(IpAddr),
-    /// One of those does.
-    Answered(IpAddr),
-    /// It has sent a frame from this MAC, which is not its own.
-    Bridged(Mac),
-    /// A VM with this MAC has moved in behind it.
-    Arrived(Mac),
-    /// Its wire has brought a packet for this address, and for a MAC that no port is known to have.
-    Missed(IpAddr),
-    /// Its wire has brought a packet for another subnet, and for this MAC, which no port is known to have.
-    MissedRouter(Mac),
-    /// On its wire.
-    Overheard(Discovery),
-    /// Its guest's DHCPv6 client has this address, or else the port's own.
-    Aliased(Option<IpAddr>),
-    /// Its packet waits for a router to find this address on this network.
-    Sought(Id, IpAddr),
-    /// It is local, and has had an event.
-    Reviewed(Review),
-    /// It is no longer local.
-    Removed,
-}
-
-/// What a port's event may have changed, besides whether the port is active.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Review {
-    Nothing,
-    Claims,
-    /// Its guest may have missed what was sent to the port until now.
-    Guest,
-}
-
-impl From<&Event> for Review {
-    fn from(event: &Event) -> Self {
-        match event {
-            Event::Reconcile => Self::Claims,
-            Event::Attached(_) | Event::GuestSpoke => Self::Guest,
-            _ => Self::Nothing,
-        }
-    }
-}
 
 pub struct Addresses {
     ports: BTreeMap<ObjectRef, PortState>,

@@ -1,6 +1,15 @@
 //! The calls of [`Host`](super::Host) that concern one feature each.
 
 mod balancers;
+mod bursts;
 mod guests;
+mod inspect;
+mod names;
+mod proxy;
 mod qos;
+mod trace;
 mod wires;
+mod working_set;
+
+pub use inspect::{FlowCursor, FlowPage};
+pub use proxy::ProxyShares;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
 
-use super::{Event, Monitors, returns::Returns};
+use super::{Monitors, returns::Returns};
 use crate::{
     DropReason,
     balancer::{
@@ -17,7 +17,7 @@ use crate::{
         commit::FlowUpdate,
         context::Context,
         queue::Wait,
-        verdict::{SideEffect, Verdict},
+        verdict::{BalancerEvent, ClaimKey, SideEffect, Verdict},
         view::HostView,
     },
     migration::Message,
@@ -38,9 +38,6 @@ const LOSS_TIME: Millis = Millis(100);
 
 /// Stands for the one witness of a VM's flow, which is whichever host has that VM.
 const CLIENTS_HOST: HostId = HostId(0);
-
-/// A client's tuple, and the member that claims it.
-pub type Key = (TenantId, FlowKey, Id);
 
 #[derive(Debug)]
 pub(super) struct Attempt {
@@ -69,7 +66,7 @@ impl Attempt {
 
 /// What a host knows of balanced datagrams, besides their flows. Its times are the machine's, which run through a pause.
 pub struct Claims {
-    pub(super) attempts: BTreeMap<Key, Attempt>,
+    pub(super) attempts: BTreeMap<ClaimKey, Attempt>,
     pub(super) notes: Notes,
     /// Each with the client's port, and the flow that it would open.
     pub(super) searches: Searches<(ObjectRef, Flow)>,
@@ -79,7 +76,7 @@ pub struct Claims {
     silent: BTreeSet<HostId>,
     allowance: Allowance,
     /// It begins once the packet in hand waits or is stored, since all its answers may come from this host.
-    pub(super) next: Option<Event>,
+    pub(super) next: Option<BalancerEvent>,
     /// By the host's clock.
     pub due: Time,
 }
@@ -110,7 +107,7 @@ impl HostView<'_> {
     }
 
     /// The flow that a member on this port has from that client, whatever the config now allows.
-    pub(super) fn held_flow(&self, port: ObjectRef, key: Key, client: Id) -> Option<Found> {
+    pub(super) fn held_flow(&self, port: ObjectRef, key: ClaimKey, client: Id) -> Option<Found> {
         let (tenant, tuple, member) = key;
         let found = self.flows.find_translated(self.ports.index_of(port)?, &tuple, self.now)?;
         let member =
@@ -140,7 +137,9 @@ impl Claims {
         let key = (port.tenant, flow.original, member);
         let (attempt, age) =
             (self.attempts.get(&key), self.age_of_lease(host, local, member, flow));
-        let claim = || Event::Afterwards(Event::Claim(port, Box::new((key, flow.peer))).into());
+        let claim = || {
+            BalancerEvent::Afterwards(BalancerEvent::Claim(port, Box::new((key, flow.peer))).into())
+        };
         if let Some(age) = age {
             if age >= RENEW_AFTER && attempt.is_none() {
                 effects.push(SideEffect::Balancer(claim()));
@@ -182,7 +181,7 @@ impl Claims {
     pub(super) fn begin_claim(
         &mut self,
         port: ObjectRef,
-        (key @ (tenant, _, member), client): (Key, Id),
+        (key @ (tenant, _, member), client): (ClaimKey, Id),
         monitors: &mut Monitors,
         cx: &mut Context,
     ) -> Option<()> {
@@ -231,7 +230,7 @@ impl Claims {
     /// Takes an answer about that member. One without evidence is all that its host can say.
     pub(super) fn hear_evidence(
         &mut self,
-        (from, (tenant, tuple, member)): (HostId, Key),
+        (from, (tenant, tuple, member)): (HostId, ClaimKey),
         (has_it, evidence): (bool, Option<&Evidence>),
         monitors: &mut Monitors,
         cx: &mut Context,
@@ -269,7 +268,7 @@ impl Claims {
 
     fn advance_claim(
         &mut self,
-        key @ (tenant, _, member): Key,
+        key @ (tenant, _, member): ClaimKey,
         monitors: &mut Monitors,
         cx: &mut Context,
     ) -> Option<()> {
@@ -309,7 +308,7 @@ impl Claims {
     /// For the member `asked`, or for a witness if that is the claimant.
     fn question(
         &self,
-        key @ (tenant, tuple, member): Key,
+        key @ (tenant, tuple, member): ClaimKey,
         asked: Id,
         suspects: Vec<Id>,
         evicts: Option<u32>,
@@ -327,7 +326,7 @@ impl Claims {
 
     fn ask_rival(
         &mut self,
-        key @ (tenant, _, member): Key,
+        key @ (tenant, _, member): ClaimKey,
         rival: Id,
         evicts: Option<u32>,
         monitors: &mut Monitors,
@@ -357,7 +356,7 @@ impl Claims {
 
     fn end_claim(
         &mut self,
-        key: Key,
+        key: ClaimKey,
         outcome: Outcome,
         monitors: &mut Monitors,
         cx: &mut Context,
@@ -402,7 +401,7 @@ impl Claims {
     }
 
     /// Gives up a claim for another member's. That is a loss: if it began anew, the two could end each other's for ever.
-    pub(super) fn withdraw_claim(&mut self, key: Key, rival: Id, cx: &Context) {
+    pub(super) fn withdraw_claim(&mut self, key: ClaimKey, rival: Id, cx: &Context) {
         let ends_at = cx.uptime() + LOSS_TIME;
         if let Some(it) = self.attempts.get_mut(&key) {
             (it.outcome, it.ends_at) = (Some(Outcome::LostTo(rival)), ends_at);

@@ -6,7 +6,7 @@ use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::packet::{FlowKey, protocol};
 
 use super::{
-    Event, Monitors,
+    Monitors,
     claims::{Attempt, Claims, wait_for},
     leases,
 };
@@ -16,7 +16,7 @@ use crate::{
     conntrack::{Flow, Found, Pick},
     host::{
         context::Context,
-        verdict::{SideEffect, Verdict},
+        verdict::{BalancerEvent, SideEffect, Verdict},
         view::HostView,
     },
     migration::Message,
@@ -57,14 +57,14 @@ impl Claims {
         }
         let port = local.id();
         if let Some(last) = host.flows.find(flow.port_index, &flow.original, host.now) {
-            effects.push(SideEffect::Balancer(Event::Replaces(port, last.flow.into())));
+            effects.push(SideEffect::Balancer(BalancerEvent::Replaces(port, last.flow.into())));
         }
         let is_over = || self.searches.is_over((port.tenant, flow.original));
         if !local.may_lack_picks(host.now) || is_over() && !may_lack_members(host, local) {
             return None;
         }
-        effects.push(SideEffect::Balancer(Event::Afterwards(
-            Event::Search(port, (*flow).into()).into(),
+        effects.push(SideEffect::Balancer(BalancerEvent::Afterwards(
+            BalancerEvent::Search(port, (*flow).into()).into(),
         )));
         Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
     }
@@ -84,8 +84,8 @@ impl Claims {
         {
             return None;
         }
-        effects.push(SideEffect::Balancer(Event::Afterwards(
-            Event::Verify(port, (*flow).into()).into(),
+        effects.push(SideEffect::Balancer(BalancerEvent::Afterwards(
+            BalancerEvent::Verify(port, (*flow).into()).into(),
         )));
         Some(Verdict::Defer(wait_for(&flow.original), port, DropReason::NoMember))
     }

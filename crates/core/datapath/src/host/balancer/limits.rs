@@ -13,7 +13,6 @@ use std::{
 use meshgate_model::{Generation, HostRef, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
 use super::{
-    Event,
     bounds::Bounds,
     left_behind::LeftBehind,
     restores::{Restores, cut_uncounted},
@@ -27,7 +26,7 @@ use crate::{
     host::{
         context::Context,
         queue::Wait,
-        verdict::{SideEffect, Verdict},
+        verdict::{BalancerEvent, Holder, SideEffect, Verdict},
         view::HostView,
     },
     migration::Message,
@@ -49,9 +48,6 @@ const FIRST_COUNTS: usize = 64;
 
 /// Entries of listeners and members that have left this host are kept until there are at least so many in all.
 const MIN_KEPT: usize = 4_096;
-
-/// A listener, and a member of its pool on this host.
-pub type Holder = (ObjectRef, Id);
 
 #[derive(Debug, Default)]
 struct Share {
@@ -252,7 +248,7 @@ impl Limits {
             return Some(DropReason::ConnectionLimit.into());
         }
         if !has_room || is_due {
-            effects.push(SideEffect::Balancer(Event::Count(holder)));
+            effects.push(SideEffect::Balancer(BalancerEvent::Count(holder)));
         }
         let wait = Verdict::Defer(Wait::Member(port.tenant), port, DropReason::ConnectionLimit);
         (!has_room).then_some(wait)

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 pub use claims::Claims;
 pub use limits::Limits;
-use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
     stream::Update,
@@ -36,8 +36,9 @@ use super::{
 };
 use crate::{
     DropReason,
-    balancer::{AskShare, Health, HeldShare, Service},
+    balancer::Service,
     conntrack::{Flow, Side},
+    host::verdict::BalancerEvent,
     migration::Message,
     pipeline::{CtState, Lag},
     ports::{LocalPort, Phase},
@@ -45,51 +46,17 @@ use crate::{
     time::Time,
 };
 
-#[derive(Debug)]
-pub enum Event {
-    /// A connection to this pool has that member, or waits for one.
-    Poll(ObjectRef, Box<FlowKey>, Option<Id>),
-    /// That member of this pool gets a new connection.
-    Picked(ObjectRef, Id),
-    /// A chooser asks about a member on this host.
-    Asked(HostRef, ObjectRef),
-    /// The answer, about the member on that port.
-    Heard(ObjectRef, Health),
-    /// Or that its first check is under way.
-    Checking(ObjectRef, Id),
-    /// A member needs to count its listener's connections.
-    Count(limits::Holder),
-    /// Another does, and asks about the one on this port, by config of that version.
-    AskedShare(ObjectRef, Box<AskShare>, Version),
-    /// The answer.
-    HeldShare(TenantId, Box<HeldShare>),
-    /// The member on this port needs a lease on that client's flow of datagrams.
-    Claim(ObjectRef, Box<(claims::Key, Id)>),
-    /// This port's VM would open that flow of datagrams, which another member may have.
-    Search(ObjectRef, Box<Flow>),
-    /// Or it has that flow, whose member may not.
-    Verify(ObjectRef, Box<Flow>),
-    /// Any of those, once the packet in hand waits or is stored.
-    Afterwards(Box<Event>),
-    /// This port's host picks again for that flow of datagrams.
-    Replaces(ObjectRef, Box<Flow>),
-    /// An agent's message about such a flow, for this port.
-    Datagrams(HostId, ObjectRef, Box<Message>),
-    /// This tenant's counts go on at that time, and its connections that wait for a member are tried again.
-    RetryAt(TenantId, Time),
-}
-
 /// A host's part in load balancing.
 pub struct Balancer {
     pub monitors: Monitors,
     pub limits: Limits,
     pub claims: Claims,
-    /// See [`Event::RetryAt`].
+    /// See [`BalancerEvent::RetryAt`].
     retries: BTreeMap<TenantId, Time>,
 }
 
 fn retry_at(tenant: TenantId, time: Time) -> SideEffect {
-    SideEffect::Balancer(Event::RetryAt(tenant, time))
+    SideEffect::Balancer(BalancerEvent::RetryAt(tenant, time))
 }
 
 impl Balancer {
@@ -116,32 +83,36 @@ impl Balancer {
             .for_each(|id| _ = self.limits.update_limits(ObjectRef { tenant, id }, cx));
     }
 
-    pub fn handle(&mut self, event: Event, cx: &mut Context) {
+    pub fn handle(&mut self, event: BalancerEvent, cx: &mut Context) {
         let Self { monitors, limits, claims, retries } = self;
         match event {
-            Event::Poll(pool, key, member) => leases::poll(pool, &key, member, monitors, cx),
-            Event::Picked(pool, member) => leases::note_pick(pool, member, cx),
-            Event::Heard(port, health) => leases::hear_health(port, health, cx),
-            Event::Checking(port, member) => leases::hear_checking(port, member, cx),
-            Event::Asked(asker, member) => monitors.answer_health(asker, member, cx),
-            Event::Claim(port, flow) => _ = claims.begin_claim(port, *flow, monitors, cx),
-            Event::Search(port, flow) => _ = claims.begin_search((port, *flow), None, monitors, cx),
-            Event::Verify(port, flow) => {
+            BalancerEvent::Poll(pool, key, member) => {
+                leases::poll(pool, &key, member, monitors, cx)
+            }
+            BalancerEvent::Picked(pool, member) => leases::note_pick(pool, member, cx),
+            BalancerEvent::Heard(port, health) => leases::hear_health(port, health, cx),
+            BalancerEvent::Checking(port, member) => leases::hear_checking(port, member, cx),
+            BalancerEvent::Asked(asker, member) => monitors.answer_health(asker, member, cx),
+            BalancerEvent::Claim(port, flow) => _ = claims.begin_claim(port, *flow, monitors, cx),
+            BalancerEvent::Search(port, flow) => {
+                _ = claims.begin_search((port, *flow), None, monitors, cx)
+            }
+            BalancerEvent::Verify(port, flow) => {
                 _ = claims.begin_search((port, *flow), Some(flow.peer), monitors, cx)
             }
-            Event::Afterwards(event) => claims.next = Some(*event),
-            Event::Replaces(port, flow) => claims.note_pick(port, &flow, cx),
-            Event::Datagrams(from, port, it) => {
+            BalancerEvent::Afterwards(event) => claims.next = Some(*event),
+            BalancerEvent::Replaces(port, flow) => claims.note_pick(port, &flow, cx),
+            BalancerEvent::Datagrams(from, port, it) => {
                 _ = claims.hear_of_datagrams((from, port), *it, monitors, cx)
             }
-            Event::Count(holder) => limits.count(holder, true, cx),
-            Event::AskedShare(port, ask, version) => {
+            BalancerEvent::Count(holder) => limits.count(holder, true, cx),
+            BalancerEvent::AskedShare(port, ask, version) => {
                 let (asker, held) = (ask.asker, limits.held_share(port.tenant, *ask, version, cx));
                 let answer = held.map(|it| Message::HeldShare(it.into()));
                 cx.effects.extend(answer.map(|it| SideEffect::Send(asker, port, it)));
             }
-            Event::HeldShare(tenant, held) => limits.hear_share(tenant, *held, cx),
-            Event::RetryAt(tenant, time) => {
+            BalancerEvent::HeldShare(tenant, held) => limits.hear_share(tenant, *held, cx),
+            BalancerEvent::RetryAt(tenant, time) => {
                 retries.entry(tenant).and_modify(|it| *it = time.min(*it)).or_insert(time);
             }
         }
@@ -149,7 +120,7 @@ impl Balancer {
 
     /// Ask for it when a packet has begun to wait for a claim, or has changed its flow.
     #[inline(always)]
-    pub fn take_awaited(&mut self) -> Option<Event> {
+    pub fn take_awaited(&mut self) -> Option<BalancerEvent> {
         self.claims.next.take()
     }
 
@@ -189,7 +160,7 @@ impl Balancer {
         let is_new = matches!(ct_state, CtState::New(_));
         let must_wait = is_new && !pool.has_leases(&flow.original, flow.peer, host.now);
         if must_wait || pool.needs_poll(flow.peer, host.now) {
-            let poll = Event::Poll(
+            let poll = BalancerEvent::Poll(
                 ObjectRef { id, ..port },
                 flow.original.into(),
                 (!must_wait).then_some(flow.peer),
@@ -197,7 +168,10 @@ impl Balancer {
             effects.push(SideEffect::Balancer(poll));
         }
         if is_new && !must_wait && pool.goes_by_load() {
-            effects.push(SideEffect::Balancer(Event::Picked(ObjectRef { id, ..port }, flow.peer)));
+            effects.push(SideEffect::Balancer(BalancerEvent::Picked(
+                ObjectRef { id, ..port },
+                flow.peer,
+            )));
         }
         must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
     }
@@ -254,7 +228,11 @@ pub fn answer(
             Some(SideEffect::Send(to.host, port, question))
         }
         (Message::Seek(seek), _) if seek.connection.key().protocol != protocol::TCP => {
-            Some(SideEffect::Balancer(Event::Datagrams(asker.id, port, Message::Seek(seek).into())))
+            Some(SideEffect::Balancer(BalancerEvent::Datagrams(
+                asker.id,
+                port,
+                Message::Seek(seek).into(),
+            )))
         }
         (Message::Seek(seek), _) => {
             let (member, connection) = (seek.member, seek.connection);
@@ -274,11 +252,12 @@ pub fn answer(
             ))
         }
         (Message::AskShare(ask), _) => {
-            Some(SideEffect::Balancer(Event::AskedShare(port, ask, header.version)))
+            Some(SideEffect::Balancer(BalancerEvent::AskedShare(port, ask, header.version)))
         }
-        (Message::AskHealth { member, .. }, _) => {
-            Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))
-        }
+        (Message::AskHealth { member, .. }, _) => Some(SideEffect::Balancer(BalancerEvent::Asked(
+            asker,
+            ObjectRef { id: member, ..port },
+        ))),
         _ => None,
     }
 }

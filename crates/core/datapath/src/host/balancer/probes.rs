@@ -25,7 +25,7 @@ use crate::{
     conntrack::Side,
     host::{
         context::Context,
-        recovery, sightings,
+        sightings,
         verdict::{Reply, SideEffect},
         view::{Frame, HostView},
     },
@@ -245,7 +245,7 @@ impl Monitors {
     fn note_guest(&mut self, port: ObjectRef, frame: &Frame, cx: &Context) {
         let own = (port, Id(0))..=(port, Id(u64::MAX));
         let mac = || Some(cx.ports.find(port)?.config.as_ref()?.mac);
-        let has_other_mac = || recovery::link_of_guest(cx.ports.find(port)?, frame);
+        let has_other_mac = || sightings::link_of_guest(cx.ports.find(port)?, frame);
         let is_guests =
             |_: &_| frame.link.map(|it| it.source) == mac() || has_other_mac().is_some();
         for (_, id) in Vec::from_iter(self.awaiting_guest.extract_if(own, is_guests)) {

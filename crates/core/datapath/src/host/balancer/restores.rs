@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 
-use super::{
-    limits::{Holder, Limits},
-    saved_bounds::SavedBounds,
+use super::{limits::Limits, saved_bounds::SavedBounds};
+use crate::{
+    conntrack::Found,
+    host::{context::Context, verdict::Holder},
 };
-use crate::{conntrack::Found, host::context::Context};
 
 #[derive(Debug, Default)]
 pub struct Restores {

@@ -9,8 +9,7 @@ use std::sync::atomic::{
 
 use meshgate_model::{Generation, Id, SplitMix, Version};
 
-use super::limits::Holder;
-use crate::PersistentMemory;
+use crate::{PersistentMemory, host::verdict::Holder};
 
 /// The size of the memory for what other members may hold of listeners' limits.
 pub const BOUNDS_BYTES: usize = 4 << 20;

@@ -2,11 +2,10 @@
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 
-use super::limits::Holder;
 use crate::{
     balancer::Service,
     conntrack::{Flow, Served},
-    host::{commit::FlowUpdate, view::HostView},
+    host::{commit::FlowUpdate, verdict::Holder, view::HostView},
     ports::{LocalPort, Phase},
 };
 

@@ -17,9 +17,9 @@ use super::{
 use crate::{
     DropReason, Guest,
     host::{
+        broadcast::{Audience, Replication},
         config::Config,
         discovery::Discovery,
-        segment::{Audience, Replication},
         verdict::{Action, Target, Verdict},
         view::{Frame, HostView},
     },

@@ -5,7 +5,10 @@ use meshgate_model::{ObjectRef, TenantId};
 use super::Executor;
 use crate::{
     Sink,
-    host::addresses::{AddressEvent, Addresses, Parts},
+    host::{
+        addresses::{Addresses, Parts},
+        verdict::AddressEvent,
+    },
 };
 
 impl Executor {

@@ -10,8 +10,8 @@ use crate::{
     Counter, DropReason, Sink,
     host::{
         bridge,
+        broadcast::{Replica, Replication},
         queue::{Entry, Work},
-        segment::{Replica, Replication},
         verdict::SideEffect,
     },
 };

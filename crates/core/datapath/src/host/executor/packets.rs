@@ -12,7 +12,7 @@ use crate::{
     host::{
         egress, ingress,
         queue::{Entry, Origin, Wait, Work},
-        recovery, tunnel,
+        recovery, sightings, tunnel,
         verdict::{Action, Reply, SideEffect, Verdict},
         view::Frame,
     },
@@ -195,7 +195,7 @@ impl Executor {
         let index = self.ports.index_of(port);
         if let Origin::Device(_) = origin
             && let Some(local) = index.and_then(|it| self.ports.get(it))
-            && let Some(link) = recovery::link_of_guest(local, frame)
+            && let Some(link) = sightings::link_of_guest(local, frame)
         {
             let admission = &self.output.admission;
             let waited = Millis::from(admission.now() - admission.came());

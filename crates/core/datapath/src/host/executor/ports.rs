@@ -8,8 +8,8 @@ use crate::{
     conntrack::PortIndex,
     effects::{Effect, HostParts},
     host::{
-        addresses::{AddressEvent, Review},
         sightings::{self, Probe},
+        verdict::{AddressEvent, Review},
     },
     migration::{self, Cursor, Holding, Message, Pull},
     ports::{Event, LocalPort},

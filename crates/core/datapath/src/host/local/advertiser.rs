@@ -14,7 +14,7 @@ use meshgate_model::{ADVERTISED_SECONDS, Ipv6Mode, Mac, ObjectRef, Port, TenantI
 use super::dhcpv6::{dns_settings, dns_settings_with};
 use crate::{
     host::{
-        Settings,
+        config::Settings,
         verdict::{Reply, SideEffect},
         view::HostView,
     },

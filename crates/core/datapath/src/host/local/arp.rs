@@ -10,8 +10,8 @@ use super::{Request, Service, dhcp, neighbours};
 use crate::{
     DropReason,
     host::{
-        addresses::Statement,
-        verdict::{SideEffect, Verdict},
+        discovery::{resolve, subnet_with},
+        verdict::{SideEffect, Statement, Verdict},
     },
     pipeline::View,
     services::{
@@ -25,27 +25,6 @@ pub const SERVICE: Service = Service { name: "arp", answer };
 
 /// One stale frame brings its sender the addresses of at most so many routers, besides its next hop's.
 const MAX_ANNOUNCED_ROUTERS: usize = 4;
-
-/// The MAC of the router or the bound port that has an address on a VM's network.
-pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
-    let (tenant, network, address) = (view.tenant, view.port.network, address.into());
-    if let Some(interface) = tenant.interfaces.with_address(network, address) {
-        return Some(interface.mac);
-    }
-    if let Some(mac) = view.balancer_mac(address) {
-        return Some(mac);
-    }
-    let is_routers = |&mac: &Mac| tenant.interfaces.with_mac(network, mac, address).is_some();
-    if let Some(mac) = Mac::of_link_local(address).filter(is_routers) {
-        return Some(mac);
-    }
-    if tenant.ports.is_on_machine(network, address) {
-        return tenant.ports.fixed_owner(network, address).map(|(_, mac)| mac);
-    }
-    let off_subnet = if address.is_ipv4() { 31 } else { 127 };
-    let length = subnet_with(view, address).map_or(off_subnet, |cidr| cidr.prefix_len());
-    tenant.ports.owner(network, address, length).map(|(_, mac)| mac)
-}
 
 /// The address that a guest resolves to reach `destination`, if it has the routes of its lease, or else of its subnets.
 pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<IpAddr> {
@@ -101,11 +80,6 @@ pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<S
 /// On an external network, the gateways have the addresses of routers and floating IPs.
 pub fn uplink(view: &View<'_>, address: IpAddr) -> Option<Mac> {
     Some(view.tenant.uplink_towards(view.port.network, address)?.mac)
-}
-
-fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
-    let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| view.tenant.cidr(ip.subnet));
-    subnets.find(|cidr| cidr.contains(&address))
 }
 
 fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {

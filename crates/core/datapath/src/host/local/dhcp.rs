@@ -8,12 +8,12 @@ use meshgate_wire::{
     proxy::{RESOLVER, is_service_address},
 };
 
-use super::{Request, Service, arp, build};
+use super::{Request, Service, build};
 use crate::{
     DropReason,
     host::{
-        addresses::AddressEvent,
-        verdict::{SideEffect, Verdict},
+        discovery::resolve,
+        verdict::{AddressEvent, SideEffect, Verdict},
     },
     pipeline::View,
     services::dhcp::{self, Defaults, Lease},
@@ -109,7 +109,7 @@ fn answer(request: &Request, _: &mut Vec<SideEffect>) -> Verdict {
     let Some((message, lease)) = message.zip(lease(request)) else {
         return DropReason::Malformed.into();
     };
-    let mac = arp::resolve(request.view, lease.server);
+    let mac = resolve(request.view, lease.server);
     let mac = mac.unwrap_or_else(|| spare_mac(request, lease.server));
     Verdict::Local(build(|out| message.reply(out, mac, &lease)).map(|it| request.reply(&it)))
 }

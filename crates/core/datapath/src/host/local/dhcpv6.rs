@@ -12,11 +12,13 @@ use super::{Request, Service, dhcp};
 use crate::{
     DropReason,
     host::{
-        Settings,
+        config::Settings,
         verdict::{SideEffect, Verdict},
     },
-    services::dhcpv6::{ALL_SERVERS, CLIENT_PORT, NAME_SERVERS, Offer, SEARCH_LIST, SERVER_PORT},
-    services::ndp::DnsSettings,
+    services::{
+        dhcpv6::{ALL_SERVERS, CLIENT_PORT, NAME_SERVERS, Offer, SEARCH_LIST, SERVER_PORT},
+        ndp::DnsSettings,
+    },
     tables::{Tenant, v6},
 };
 

@@ -14,13 +14,15 @@ use meshgate_model::ObjectRef;
 use meshgate_wire::packet::{EtherType, Ethernet, Ip};
 
 use super::{
-    Settings, discovery,
-    segment::{Audience, Replication},
+    broadcast::{Audience, Replication},
+    commit::is_first_fragment,
+    config::Settings,
+    discovery,
     source_guard::{self, Scope},
     verdict::{Reply, SideEffect, Verdict},
     view::Frame,
 };
-use crate::{DropReason, pipeline::View};
+use crate::{DropReason, fragments::Datagram, pipeline::View};
 
 /// A frame from a VM whose port is up. It has passed the [source guard](source_guard).
 pub struct Request<'a> {
@@ -105,4 +107,12 @@ fn build(write: impl FnOnce(&mut Vec<u8>) -> bool) -> Option<Vec<u8>> {
     let mut frame = Vec::new();
     let is_written = write(&mut frame);
     is_written.then_some(frame)
+}
+
+impl Replication {
+    /// Only a [`Request`] can be copied, since that has passed the source guard.
+    pub fn of(request: &Request, audience: Audience) -> Self {
+        let first = request.frame.packet().filter(is_first_fragment);
+        Self { port: request.port, audience, begins: first.map(|it| Datagram::of(&it.meta())) }
+    }
 }

@@ -7,12 +7,12 @@ use std::net::{IpAddr, Ipv6Addr};
 use meshgate_model::Mac;
 use meshgate_wire::packet::{Ip, icmpv6};
 
-use super::{Request, Service, advertiser::advertisements, arp, neighbours, proxy};
+use super::{Request, Service, advertiser::advertisements, neighbours, proxy};
 use crate::{
     DropReason,
     host::{
-        addresses::Statement,
-        verdict::{SideEffect, Verdict},
+        discovery,
+        verdict::{SideEffect, Statement, Verdict},
     },
     pipeline::View,
     services::ndp::{self, ALL_NODES, NeighbourMessage, RouterAdvertisement, Station},
@@ -79,7 +79,7 @@ fn defend(request: &Request, target: Ipv6Addr, effects: &mut Vec<SideEffect>) ->
     let (view, ports) = (request.view, &request.view.tenant.ports);
     let is_own = ports.has_address(view.id, target.into())
         || !view.port.port_security && ports.holder(view.port.network, target.into()).is_some();
-    let owner = arp::resolve(view, target);
+    let owner = discovery::resolve(view, target);
     if owner.is_none() {
         neighbours::pass_on(request, effects);
     }
@@ -98,7 +98,7 @@ fn resolve(
     let proxys = is_proxys.then(|| {
         Mac::of_gateway(meshgate_model::ObjectRef { id: view.port.network, ..port }, address)
     });
-    let Some(mac) = proxys.or_else(|| arp::resolve(view, target)) else {
+    let Some(mac) = proxys.or_else(|| discovery::resolve(view, target)) else {
         return neighbours::unknown(request, address, effects);
     };
     Verdict::Local(Some(request.reply(&advertisement(view, (mac, target), (link.source, asker)))))

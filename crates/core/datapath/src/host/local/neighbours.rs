@@ -5,15 +5,16 @@ use std::net::IpAddr;
 use meshgate_model::has_link_scope;
 use meshgate_wire::stream::Wanted;
 
-use super::{Request, arp, opaque};
+use super::{Request, opaque};
 use crate::{
     DropReason,
     host::{
-        addresses::{AddressEvent, PROBE_MAC, Statement},
+        addresses::PROBE_MAC,
         bridge,
+        broadcast::{Audience, Replication},
+        discovery::resolve,
         queue::Wait,
-        segment::{Audience, Replication},
-        verdict::{SideEffect, Verdict},
+        verdict::{AddressEvent, SideEffect, Statement, Verdict},
     },
     services,
 };
@@ -47,7 +48,7 @@ pub fn asked(request: &Request, asker: Statement, target: IpAddr, effects: &mut 
     let view = request.view;
     if view.tenant.wire(view.port.network).is_none()
         || view.tenant.ports.with_address(view.port.network, target).is_some()
-        || arp::resolve(view, target).is_none()
+        || resolve(view, target).is_none()
     {
         return;
     }

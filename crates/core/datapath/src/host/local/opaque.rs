@@ -11,9 +11,8 @@ use meshgate_wire::packet::{Ethernet, FlowKey, Ip, Transport};
 use super::Request;
 use crate::{
     host::{
-        addresses::AddressEvent,
         discovery::{Discovery, Kind},
-        verdict::{Reply, SideEffect, Verdict},
+        verdict::{AddressEvent, Reply, SideEffect, Verdict},
         view::Frame,
     },
     pipeline::View,

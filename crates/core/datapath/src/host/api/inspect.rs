@@ -5,9 +5,8 @@ use std::{net::SocketAddr, time::Duration};
 use meshgate_model::ObjectRef;
 use meshgate_wire::admin;
 
-use super::Host;
 use crate::{
-    Counter, Stats,
+    Counter, Host, Stats,
     conntrack::{Flow, Found, Side, State},
     pipeline::{Missing, SnatPool},
     ports::{LocalPort, Phase},

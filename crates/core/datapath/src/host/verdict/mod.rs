@@ -1,17 +1,22 @@
 //! What a stage decides about a packet. All of it is plain data, which the executor carries out.
 
+mod addressee;
+mod addresses;
+mod balancer;
+
+pub use addresses::{AddressEvent, Review, Statement};
+pub use balancer::{BalancerEvent, ClaimKey, Holder};
 use meshgate_model::{Generation, HostRef, ObjectRef, TenantId, Version};
 use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::Header};
 use smallvec::SmallVec;
 
+use self::addressee::Addressee;
 use super::{
-    addressee::Addressee,
-    addresses::AddressEvent,
+    broadcast::Replication,
     commit::FlowUpdate,
     gateways::Expectation,
     hints::Hint,
     queue::{Entry, Wait},
-    segment::Replication,
 };
 use crate::{
     Counter, DropReason,
@@ -130,7 +135,7 @@ pub enum SideEffect {
     ReplicateOnce(Replication, Vec<u8>),
     /// Probes the gateway in use, unless that is under way.
     CheckGateway,
-    Balancer(super::balancer::Event),
+    Balancer(BalancerEvent),
     /// This listener's limit has refused a connection.
     RefusedByLimit(ObjectRef),
     /// A member's count has found room under its listener's limit.

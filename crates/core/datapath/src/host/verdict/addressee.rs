@@ -4,9 +4,10 @@
 
 use meshgate_model::ObjectRef;
 
-use super::{segment::Traffic, verdict::Target, view::Frame};
+use super::Target;
 use crate::{
     DropReason,
+    host::{broadcast::Traffic, view::Frame},
     pipeline::{CtState, View},
 };
 

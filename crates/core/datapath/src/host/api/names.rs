@@ -5,9 +5,11 @@ use std::{net::IpAddr, time::Duration};
 use meshgate_model::{Id, ObjectRef, TenantId, dns};
 use meshgate_wire::proxy::{Found, Owner, Question};
 
-use super::Host;
-use crate::tables::{
-    Destination, NameKey, NamedPort, RouteLookup, Start, Tenant, is_private, unspecified,
+use crate::{
+    Host,
+    tables::{
+        Destination, NameKey, NamedPort, RouteLookup, Start, Tenant, is_private, unspecified,
+    },
 };
 
 /// How many addresses an answer has at most.

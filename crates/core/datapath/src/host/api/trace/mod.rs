@@ -15,18 +15,18 @@ use meshgate_wire::{
     tunnel::{BetweenHosts, End},
 };
 
-use super::{
-    Host,
-    local::{self, Request, arp},
-    segment,
-    stage::StageView,
-    verdict::Verdict,
-    view::Frame,
-};
 use crate::{
-    DropReason, Wire,
+    DropReason, Host, Wire,
     balancer::member_named_by,
     conntrack::{NatKind, Side},
+    host::{
+        discovery::resolve,
+        local::{self, Request, arp},
+        segment,
+        stage::StageView,
+        verdict::Verdict,
+        view::Frame,
+    },
     pipeline::{CtState, FollowUp, Heard, Lag, Plan, Rejection, View},
     tables::{Destination, Hop, RouteLookup, Start},
 };
@@ -151,7 +151,7 @@ impl StageView<'_> {
         let mut packet = parse(&mut bytes)?;
         let next_hop = arp::next_hop(&view, query.destination);
         if view.tenant.wire(view.port.network).is_some()
-            && next_hop.is_some_and(|it| arp::resolve(&view, it).is_none())
+            && next_hop.is_some_and(|it| resolve(&view, it).is_none())
         {
             let link = Ethernet::ip(view.port.mac, view.port.mac, query.destination);
             log.verdict(
@@ -362,7 +362,7 @@ impl TraceLog {
     /// The MAC that a guest would send to, if it took its routes from DHCP.
     fn first_hop(&mut self, view: &View<'_>, destination: IpAddr) -> Result<Mac, DropReason> {
         let next = arp::next_hop(view, destination).ok_or(DropReason::NoRoute)?;
-        let mac = arp::resolve(view, next).or_else(|| arp::uplink(view, next));
+        let mac = resolve(view, next).or_else(|| arp::uplink(view, next));
         let detail = match mac {
             Some(mac) => format!("{next} is at {mac}"),
             None => format!("no router and no bound port has {next}"),

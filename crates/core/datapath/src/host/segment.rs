@@ -1,56 +1,32 @@
 //! The stage for frames that stay on their network and have no flow: broadcast, multicast, and
 //! whatever is not IP.
 //!
-//! The sender's host decides who may receive such a frame, and `replicator.rs` makes the copies. Each
+//! The sender's host decides who may receive such a frame, and `broadcast/replicator.rs` makes the copies. Each
 //! receiver's host then checks its own port again, since either may have the older config.
-
-mod audience;
-mod replicator;
-mod traffic;
 
 use std::net::IpAddr;
 
-pub use audience::Audience;
 use meshgate_model::{Direction, Id, Mac, ObjectRef, Project};
 use meshgate_wire::{
-    packet::{Ethernet, Ip, PacketMeta, vlan},
+    packet::{Ethernet, Ip, PacketMeta},
     tunnel::Header,
 };
-pub use replicator::{Replica, Replicator};
 
-pub use self::traffic::{Traffic, configures, dhcp_client};
 use super::{
-    addresses::AddressEvent,
-    commit::is_first_fragment,
+    broadcast::{Audience, Traffic, check_tag, configures, traffic},
     discovery::Discovery,
     local::{Request, arp},
     stage::StageView,
-    verdict::{SideEffect, Verdict},
+    verdict::{AddressEvent, SideEffect, Verdict},
     view::{Frame, HostView},
 };
 use crate::{
     DropReason,
     fragments::Datagram,
+    host::discovery::resolve,
     pipeline::{Sender, View},
     tables::{RemoteEndpoint, Service, Tenant},
 };
-
-/// The decision to copy a port's frame to others on its network.
-#[derive(Clone, Copy, Debug)]
-pub struct Replication {
-    pub port: ObjectRef,
-    pub audience: Audience,
-    /// If it is a first fragment, its datagram. The later ones get the same audience.
-    begins: Option<Datagram>,
-}
-
-impl Replication {
-    /// Only a [`Request`] can be copied, since that has passed the source guard.
-    pub fn of(request: &Request, audience: Audience) -> Self {
-        let first = request.frame.packet().filter(is_first_fragment);
-        Self { port: request.port, audience, begins: first.map(|it| Datagram::of(&it.meta())) }
-    }
-}
 
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
 #[inline]
@@ -85,7 +61,7 @@ pub fn flood(
         || tenant.ports.has_mac(network, link.destination)
         || Audience::OwnUnsecured.choose(tenant, view.id).is_err()
     {
-        let unknown = next_hop.filter(|&it| arp::resolve(view, it).is_none());
+        let unknown = next_hop.filter(|&it| resolve(view, it).is_none());
         effects
             .extend(unknown.map(|it| SideEffect::Address(port, AddressEvent::Sought(network, it))));
         return None;
@@ -156,16 +132,6 @@ pub fn audience_of(host: &StageView, request: &Request) -> Result<Option<Audienc
             Audience::Admitting { source, service, is_discovery }
         }
     }))
-}
-
-/// Guests have VLANs of their own only where a tag stands for no other network.
-pub fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
-    match vlan::is_tag(link.ether_type)
-        && (view.port.is_trunk_parent() || view.tenant.wire(view.port.network).is_some())
-    {
-        true => Err(DropReason::UnknownVlan),
-        false => Ok(()),
-    }
 }
 
 fn check_secured_sender(

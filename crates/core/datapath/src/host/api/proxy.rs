@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use meshgate_model::{Id, ObjectRef, TenantId, TokenBucket};
 use meshgate_wire::proxy::Occupant;
 
-use super::Host;
-use crate::{DropReason, Sink};
+use crate::{DropReason, Host, Sink};
 
 /// The frames a second that all guests together may send to the proxy, and that one tenant may.
 const HOST_RATE: usize = 20_000;

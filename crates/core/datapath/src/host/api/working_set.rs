@@ -7,8 +7,7 @@
 use meshgate_model::ObjectRef;
 use meshgate_wire::stream::Update;
 
-use super::Host;
-use crate::Prefetch;
+use crate::{Host, Prefetch};
 
 impl Host {
     /// Names what every packet reads.
