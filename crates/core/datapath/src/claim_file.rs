@@ -13,11 +13,13 @@ use std::{
 };
 
 use meshgate_model::{AddressClaim, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
-use meshgate_wire::stream::{Update, UpdateKind};
+use meshgate_wire::{
+    peer::Message,
+    stream::{Update, UpdateKind},
+};
 
 use crate::{
     PersistentMemory,
-    migration::Message,
     tables::{Holder, Ports},
 };
 

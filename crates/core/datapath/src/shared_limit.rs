@@ -6,8 +6,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Direction, HostId, Id, TenantId};
-use meshgate_schema::Schema;
+use meshgate_model::{HostId, TenantId};
+use meshgate_wire::peer::{LimitId, LimitUse};
 
 use crate::shaper::{Shaper, Share, WHOLE};
 
@@ -31,34 +31,6 @@ const FORGIVEN: Duration = Duration::from_millis(500);
 
 /// Of one tenant. Further limits get no answer, so each host has the whole of those.
 const MAX_LIMITS: usize = 4_096;
-
-/// One direction of a port, a floating IP or a router.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(skip_unknown)]
-pub struct LimitId {
-    #[schema(1)]
-    pub user: Id,
-    #[schema(2)]
-    pub direction: Direction,
-}
-
-/// What a host has done with its share since its last report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct LimitUse {
-    #[schema(1)]
-    pub limit: LimitId,
-    /// How long the whole limit would have taken for those packets.
-    #[schema(2)]
-    pub used_us: u32,
-    #[schema(3)]
-    pub elapsed_us: u32,
-    #[schema(4)]
-    pub share: Share,
-    /// Some gateway may not hear this host.
-    #[schema(5)]
-    pub misses_a_gateway: bool,
-}
 
 /// A host's side, for one limit.
 #[derive(Debug, Default)]

@@ -6,10 +6,10 @@
 use std::net::IpAddr;
 
 use meshgate_model::ObjectRef;
+use meshgate_wire::peer::Message;
 
 use crate::{
     fragments::FragmentTable,
-    migration::Message,
     time::{Millis, Time},
 };
 

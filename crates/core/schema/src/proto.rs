@@ -58,7 +58,9 @@ impl Proto {
     }
 
     /// The name of a derived type: `ModelPort` for `Port` in any module of `meshgate_model`.
+    /// The messages between agents keep the names under which they were first published.
     pub fn name(module: &str, name: &str) -> String {
+        let module = module.replace("meshgate_wire::peer", "meshgate_datapath");
         let in_crate = module.split("::").next().unwrap_or_default();
         camel_case(in_crate.trim_start_matches("meshgate_")) + name
     }

@@ -9,6 +9,7 @@ pub mod offload;
 pub mod operator;
 pub mod packet;
 pub mod pcap;
+pub mod peer;
 pub mod proxy;
 pub mod stream;
 pub mod tunnel;

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{HostId, Id, Version};
+use meshgate_wire::peer::{Evidence, Held, Note};
 
-use super::{ASK_GAP, Evidence, Held, Note, PoolTable};
+use super::{ASK_GAP, PoolTable};
 use crate::time::{Millis, Time};
 
 /// A flow carries packets for this long after the start of a claim that has succeeded.

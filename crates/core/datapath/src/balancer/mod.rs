@@ -13,13 +13,12 @@
 //! | `claim.rs` | how a member gets a flow of datagrams, and keeps it |
 //! | `notes.rs` | the claims that an agent has heard |
 //! | `searches.rs` | how a chooser finds the member of such a flow |
-//! | `message.rs` | what a chooser and a member's host tell each other |
+//! | `wire/peer/balancer.rs` | what a chooser and a member's host tell each other |
 //! | `pipeline/balancer/` | the decisions of the client's host and of the member's |
 //! | `host/balancer/` | a host's answers to choosers, its health checks, limits and statistics |
 //! | `gateway/balancer/` | a gateway's choice, and its search for a connection's member |
 
 mod claim;
-mod message;
 mod notes;
 mod pool;
 mod roll_call;
@@ -29,10 +28,6 @@ mod spread;
 mod tables;
 
 pub use claim::{Claim, Facts, Holding, LEASE, Outcome};
-pub use message::{
-    AskShare, Claiming, Connection, Evidence, Health, Held, HeldShare, Note, Seek, link_to,
-    member_named_by,
-};
 pub use notes::Notes;
 pub use pool::{ASK_GAP, PoolTable};
 pub use roll_call::RollCall;

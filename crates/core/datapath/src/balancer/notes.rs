@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, mem};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_model::{Id, TenantId, Version};
-use meshgate_wire::packet::FlowKey;
+use meshgate_wire::{packet::FlowKey, peer::Note};
 use smallvec::SmallVec;
 
-use super::{LEASE, Note};
+use super::LEASE;
 use crate::{
     recovery::WHOLE_AFTER,
     time::{Millis, Time},

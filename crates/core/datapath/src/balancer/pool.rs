@@ -11,12 +11,9 @@ use std::{
 };
 
 use meshgate_model::{Id, Member, Monitor, Pool};
-use meshgate_wire::packet::FlowKey;
+use meshgate_wire::{packet::FlowKey, peer::Health};
 
-use super::{
-    Health,
-    spread::{Spread, mix},
-};
+use super::spread::{Spread, mix};
 use crate::time::{Millis, Time};
 
 /// A question that has no answer is repeated after this.

@@ -8,9 +8,9 @@ use std::{
 };
 
 use meshgate_model::{Balancer, Id, Listener, Member, Object, Version};
-use meshgate_wire::packet::FlowKey;
+use meshgate_wire::{packet::FlowKey, peer::Health};
 
-use super::{Health, pool::PoolTable};
+use super::pool::PoolTable;
 use crate::{DropReason, time::Time};
 
 /// An index. The id is part of each entry, because an update may give a key away before it takes it back.

@@ -5,10 +5,10 @@
 
 use std::num::NonZeroU32;
 
-use meshgate_model::{Epoch, HostTag, Id, Life, Run, RunName, Start, Term, Version};
+use meshgate_model::{Epoch, Id, Life, Run, RunName, Start, Term, Version};
 use meshgate_schema::Schema;
 
-use super::{Flow, RunTag};
+use super::{Coverage, Flow, Parent, Past, RunTag};
 use crate::{recovery::WHOLE_AFTER, time::Time};
 
 /// One run's table, without its flows. Those are the ones that [belong to a run](Flow::belongs_to_run).
@@ -54,79 +54,26 @@ pub struct NatTable {
 /// In place of a run's id, for a guest that has run since before its host took reports of runs.
 pub const UNNAMED: u64 = 0;
 
-/// How much of its guest's past a table has. A child inherits it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct Past {
-    /// The newest earlier table that it has yet to take.
-    #[schema(1)]
-    pub lacks: Option<Parent>,
-    /// It opens nothing without one. A boot's is zero.
-    #[schema(2)]
-    pub term: Option<Id>,
-    /// The term before that, if the store can vouch for it.
-    #[schema(3)]
-    pub follows: Option<Id>,
-    /// It has every TCP connection since the boot.
-    #[schema(4)]
-    pub is_complete: bool,
-    #[schema(5)]
-    pub datagrams: Coverage,
-    /// It has forgotten its datagrams once, so those of any earlier table are outdated.
-    #[schema(6)]
-    pub has_forgotten: bool,
-}
-
-/// A table that is asked for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct Parent {
-    #[schema(1)]
-    pub host: HostTag,
-    #[schema(2)]
-    pub run: u64,
-    /// The run that came from it, in whose name a later one asks too.
-    #[schema(3)]
-    pub child: u64,
-}
-
-/// Which of its guest's live flows other than TCP a table has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(closed)]
-pub enum Coverage {
-    /// None, and it may have none before it gets a term.
-    #[default]
-    #[schema(1)]
-    Barred,
-    /// All, unless the guest has run on a host that this one has not heard of. Until it knows, it uses none.
-    #[schema(4)]
-    Presumed,
-    /// Those that it has are right, but it opens no other.
-    #[schema(2)]
-    Partial,
-    #[schema(3)]
-    Whole,
-}
-
-impl Past {
-    /// Rule 2.
-    pub const BOOT: Self = Self {
-        lacks: None,
-        term: Some(Id(0)),
-        follows: None,
-        is_complete: true,
-        datagrams: Coverage::Whole,
-        has_forgotten: false,
-    };
-
+/// Rules 3 and 5, for the [`Past`] that a table has or is handed.
+pub trait PastRules: Sized {
     /// Rule 5: under any term but the very next, datagrams may have left that neither table has.
-    pub fn takes_datagrams_of(&self, parent: &Self) -> bool {
+    fn takes_datagrams_of(&self, parent: &Self) -> bool;
+
+    /// Rule 3, once all the flows that it may take are in its table.
+    fn inherit(&mut self, parent: &Self);
+
+    /// Whether it knows every TCP connection on the active ranges of a port whose config has this term.
+    /// Not on those from before its own term: its own flows have taken the place of any with the same sockets.
+    fn knows_active_ranges(&self, latest: Term) -> bool;
+}
+
+impl PastRules for Past {
+    fn takes_datagrams_of(&self, parent: &Self) -> bool {
         let is_next = self.term.is_none() || self.follows == parent.term;
         is_next && !self.has_forgotten && parent.datagrams >= Coverage::Partial
     }
 
-    /// Rule 3, once all the flows that it may take are in its table.
-    pub fn inherit(&mut self, parent: &Self) {
+    fn inherit(&mut self, parent: &Self) {
         if self.takes_datagrams_of(parent) {
             self.datagrams = self.datagrams.max(parent.datagrams);
         }
@@ -138,9 +85,7 @@ impl Past {
         self.has_forgotten |= parent.has_forgotten;
     }
 
-    /// Whether it knows every TCP connection on the active ranges of a port whose config has this term.
-    /// Not on those from before its own term: its own flows have taken the place of any with the same sockets.
-    pub fn knows_active_ranges(&self, latest: Term) -> bool {
+    fn knows_active_ranges(&self, latest: Term) -> bool {
         self.is_complete && self.term <= Some(latest.number)
             || self.term == Some(latest.number) && latest.number != Id(0)
     }

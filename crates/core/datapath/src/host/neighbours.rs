@@ -4,7 +4,7 @@
 //! host before it opens a flow, until all that it may have lost have expired.
 
 use meshgate_model::{Id, ObjectRef};
-use meshgate_wire::{packet::FlowKey, tunnel::Header};
+use meshgate_wire::{packet::FlowKey, peer::Message, tunnel::Header};
 
 use super::{
     queue::Wait,
@@ -14,7 +14,6 @@ use super::{
 use crate::{
     DropReason,
     conntrack::Flow,
-    migration::Message,
     ports::{LocalPort, Phase},
 };
 

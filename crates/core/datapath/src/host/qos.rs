@@ -7,7 +7,12 @@ use std::time::Duration;
 
 use litemap::LiteMap;
 use meshgate_model::{Direction, HostId, HostRef, Id, ObjectRef, QosPolicy, TenantId};
-use meshgate_wire::{offload::Tail, packet::ETHERNET_BYTES, tunnel::End};
+use meshgate_wire::{
+    offload::Tail,
+    packet::ETHERNET_BYTES,
+    peer::{LimitId, Message},
+    tunnel::End,
+};
 
 use super::{
     commit::FlowUpdate,
@@ -18,10 +23,9 @@ use super::{
 use crate::{
     DropReason,
     conntrack::Side,
-    migration::Message,
     pipeline::FILTERED,
     shaper::{Shaper, Share, Size},
-    shared_limit::{LimitId, Reporter},
+    shared_limit::Reporter,
 };
 
 /// None of it is saved: after a restart or a move the buckets are full.

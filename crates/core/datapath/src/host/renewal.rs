@@ -4,6 +4,7 @@
 use meshgate_model::{HostRef, Life, ObjectRef};
 use meshgate_wire::{
     packet::Transport,
+    peer::{Message, Translation},
     tunnel::{Header, Stamp},
 };
 
@@ -16,9 +17,8 @@ use super::{
 use crate::{
     DropReason,
     conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side, State},
-    migration::Message,
     pipeline::CtState,
-    recovery::{Renewals, Translation},
+    recovery::{Renewals, TranslationExt},
     time::Time,
 };
 

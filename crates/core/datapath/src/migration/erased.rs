@@ -2,8 +2,8 @@
 //! no config has the address of such a one. So it makes itself known.
 
 use meshgate_model::{HostRef, MAX_PREVIOUS_BINDINGS};
+use meshgate_wire::peer::Message;
 
-use super::Message;
 use crate::{
     effects::{Context, Effect},
     time::{Millis, Time},

@@ -5,17 +5,19 @@
 //!   together with the term, and a gateway answers sooner than the store.
 
 use meshgate_model::{HostId, Id, Life, Port};
-use meshgate_wire::packet::protocol;
+use meshgate_wire::{
+    packet::protocol,
+    peer::{Message, Report, Scope},
+};
 
 use super::{
-    Report, Scope, WHOLE_AFTER,
+    WHOLE_AFTER,
     port::recall,
     queries::{Asker, Queries},
 };
 use crate::{
     conntrack::{Flow, NatKind, NatTable, Side},
     effects::{Context, Effect},
-    migration::Message,
     time::Time,
 };
 

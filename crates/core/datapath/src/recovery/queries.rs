@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, mem, net::SocketAddr};
 
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id, Life};
+use meshgate_wire::peer::{Query, Report, Scope, Translation, TranslationKey};
 
-use super::{Query, Report, Scope, Translation, TranslationKey, digest_of};
+use super::digest_of;
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
+    recovery::TranslationExt,
     time::{Millis, Time},
 };
 

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{ObjectRef, TenantId};
+use meshgate_wire::peer::TranslationKey;
 
-use super::{Budget, TranslationKey};
+use super::Budget;
 use crate::time::{Millis, Time};
 
 /// A flow's renewal is not asked for again this soon, unless it has been answered.

@@ -1,35 +1,13 @@
 //! Rules 2 to 4: what a parent gives, and what its child takes. [`crate::migration`] carries the flows.
 
-use meshgate_schema::Schema;
-use meshgate_wire::packet::protocol;
+use meshgate_wire::{packet::protocol, peer::Handover};
 
 use crate::{
     Counter,
-    conntrack::{Coverage, Flow, NatTable, Origin, Past, PortIndex, RunTag, UNNAMED},
+    conntrack::{Coverage, Flow, NatTable, Origin, Past, PastRules, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
     recovery::WHOLE_AFTER,
-    time::Millis,
 };
-
-/// What goes with a frozen table's flows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct Handover {
-    #[schema(1)]
-    pub past: Past,
-    /// What is left of the wait of rule 6, if that has begun.
-    #[schema(2)]
-    pub whole_in: Option<Millis>,
-    /// The time since its [`NatTable::term_since`], if it has a term.
-    #[schema(3)]
-    pub term_age: Option<Millis>,
-    /// No listener's limit has kept room for the flows of the table that it lacks.
-    #[schema(4)]
-    pub is_uncounted: bool,
-    /// It lacks no table, but a host of its port has not answered or was given up. A run without a name may have had flows there.
-    #[schema(5)]
-    pub lacks_last_host: bool,
-}
 
 /// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest
 /// does: their servers may go on sending, and that must reach no other socket.

@@ -4,14 +4,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
-use meshgate_wire::{packet::FlowKey, tunnel::End};
+use meshgate_wire::{
+    packet::FlowKey,
+    peer::{Claiming, Evidence, Message, Note, Seek},
+    tunnel::End,
+};
 
 use super::cache::Entry;
 use crate::{
     DropReason,
-    balancer::{ASK_GAP, Claiming, Evidence, Note, Notes, Searches, Seek},
+    balancer::{ASK_GAP, Notes, Searches},
     gateway::{Gateway, GatewaySink, queues::millis},
-    migration::Message,
     recovery::{WHOLE_AFTER, digest_of},
     time::{Millis, Time},
 };

@@ -9,6 +9,7 @@ use std::{net::IpAddr, time::Duration};
 use meshgate_model::{Balancer, Direction, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport, protocol},
+    peer::{Health, Message, link_to},
     tunnel::{End, Header, Kind},
 };
 
@@ -23,8 +24,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{ASK_GAP, CLAIM_WAIT, Health, PoolTable, Service, link_to},
-    migration::Message,
+    balancer::{ASK_GAP, CLAIM_WAIT, PoolTable, Service},
     pending::Waiting,
     tables::{self, RemoteEndpoint, WayIn},
     time::{Millis, Time},

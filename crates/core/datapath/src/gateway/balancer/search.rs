@@ -6,7 +6,10 @@
 use std::time::Duration;
 
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
-use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport, protocol};
+use meshgate_wire::{
+    packet::{FlowKey, Ip, TcpFlags, Transport, protocol},
+    peer::{Connection, Evidence, Message, Seek},
+};
 
 use super::{
     MEMBER_WAIT,
@@ -14,13 +17,11 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{Connection, Evidence, Seek},
     gateway::{
         Gateway, GatewaySink,
         forward::flow_of,
         queues::{defer_until, millis},
     },
-    migration::Message,
 };
 
 /// One answer or packet leads to at most this many questions, so the search outruns silent hosts.

@@ -76,7 +76,7 @@ pub(in crate::gateway) enum DetourMessage {
         #[schema(2)]
         host: HostId,
         #[schema(3)]
-        report: Option<crate::shared_limit::LimitUse>,
+        report: Option<meshgate_wire::peer::LimitUse>,
     },
     #[schema(unknown)]
     Unknown,

@@ -4,9 +4,9 @@ use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{Generation, HostId, HostRef, Id, TenantId};
 use meshgate_schema::Message;
-use meshgate_wire::packet::ETHERNET_BYTES;
-use meshgate_wire::tunnel::{
-    End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys,
+use meshgate_wire::{
+    packet::ETHERNET_BYTES,
+    tunnel::{End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys},
 };
 
 use super::{
@@ -87,7 +87,7 @@ impl Gateway {
     pub(in crate::gateway) fn pass_on_use(
         &mut self,
         (tenant, host): (TenantId, HostId),
-        report: crate::shared_limit::LimitUse,
+        report: meshgate_wire::peer::LimitUse,
         sink: &mut impl GatewaySink,
     ) {
         self.tell_gateways(&DetourMessage::LimitUse { tenant, host, report: Some(report) }, sink);

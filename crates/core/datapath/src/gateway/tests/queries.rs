@@ -1,7 +1,8 @@
 //! What a host's query about a port does to the port's other bindings.
 
+use meshgate_wire::peer::{Message, Query};
+
 use super::*;
-use crate::{migration::Message, recovery::Query};
 
 impl Bench {
     /// That host asks under its own binding.

@@ -25,13 +25,13 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
+use meshgate_wire::peer::Message;
 pub use parts::Parts;
 
 use self::candidacy::{Candidacy, ROUND, SILENT_ROUNDS};
 use super::verdict::{AddressEvent, Review, SideEffect, Statement};
 use crate::{
     DropReason,
-    migration::Message,
     tables::Tenant,
     time::{Millis, Time},
     witness::Witness,

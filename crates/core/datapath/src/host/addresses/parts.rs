@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use meshgate_model::{
     AddressClaim, Generation, HostRef, Id, Mac, ObjectRef, RangeRequest, TenantId,
 };
+use meshgate_wire::peer::Message;
 
 use super::PROBE_MAC;
 use crate::{
@@ -13,7 +14,6 @@ use crate::{
         hints::{Hint, Hints},
         verdict::{Reply, SideEffect},
     },
-    migration::Message,
     ports::{LocalPorts, Phase},
     services::{self, ndp},
     tables::{Ports, Receiver},

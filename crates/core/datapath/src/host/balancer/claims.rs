@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, Version};
-use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::End};
+use meshgate_wire::{
+    packet::FlowKey,
+    peer::{Claiming, Evidence, Held, Message, Seek},
+    stream::Wanted,
+    tunnel::End,
+};
 
 use super::{Monitors, returns::Returns};
 use crate::{
     DropReason,
-    balancer::{
-        ASK_GAP, Allowance, Claim, Claiming, Evidence, Facts, Held, Holding, LEASE, Notes, Outcome,
-        Searches, Seek,
-    },
+    balancer::{ASK_GAP, Allowance, Claim, Facts, Holding, LEASE, Notes, Outcome, Searches},
     conntrack::{Flow, Found},
     host::{
         commit::FlowUpdate,
@@ -20,7 +22,6 @@ use crate::{
         verdict::{BalancerEvent, ClaimKey, SideEffect, Verdict},
         view::HostView,
     },
-    migration::Message,
     pipeline::{CtState, SPARE_BALANCER_PORTS},
     ports::{LocalPort, Phase},
     recovery::digest_of,

@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
-use meshgate_wire::packet::{FlowKey, protocol};
+use meshgate_wire::{
+    packet::{FlowKey, protocol},
+    peer::{Claiming, Evidence, Held, Message, Note, Seek},
+};
 
 use super::{
     Monitors,
@@ -12,14 +15,13 @@ use super::{
 };
 use crate::{
     DropReason,
-    balancer::{ASK_GAP, Claiming, Evidence, Held, LEASE, Note, Outcome, PoolTable, Seek},
+    balancer::{ASK_GAP, LEASE, Outcome, PoolTable},
     conntrack::{Flow, Found, Pick},
     host::{
         context::Context,
         verdict::{BalancerEvent, SideEffect, Verdict},
         view::HostView,
     },
-    migration::Message,
     ports::{LocalPort, Phase},
     time::{Millis, Time},
 };

@@ -1,13 +1,15 @@
 //! A chooser's leases on its members' health. They are kept with each pool in the config.
 
 use meshgate_model::{Id, ObjectRef, TenantId};
-use meshgate_wire::packet::FlowKey;
+use meshgate_wire::{
+    packet::FlowKey,
+    peer::{Health, Message},
+};
 
 use super::{Monitors, retry_at};
 use crate::{
-    balancer::{ASK_GAP, Balancers, Health},
+    balancer::{ASK_GAP, Balancers},
     host::{context::Context, queue::Wait, verdict::SideEffect},
-    migration::Message,
     ports::Phase,
 };
 

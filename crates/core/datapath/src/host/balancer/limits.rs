@@ -11,6 +11,7 @@ use std::{
 };
 
 use meshgate_model::{Generation, HostRef, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
+use meshgate_wire::peer::{AskShare, HeldShare, Message};
 
 use super::{
     bounds::Bounds,
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     DropReason, PersistentMemory,
-    balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
+    balancer::{ASK_GAP, RollCall, Service},
     conntrack::{Flow, NatKind},
     host::{
         context::Context,
@@ -29,7 +30,6 @@ use crate::{
         verdict::{BalancerEvent, Holder, SideEffect, Verdict},
         view::HostView,
     },
-    migration::Message,
     ports::{LocalPort, Phase},
     time::{Millis, Time},
 };

@@ -20,6 +20,7 @@ pub use limits::Limits;
 use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
+    peer::Message,
     stream::Update,
     tunnel::Header,
 };
@@ -39,7 +40,6 @@ use crate::{
     balancer::Service,
     conntrack::{Flow, Side},
     host::verdict::BalancerEvent,
-    migration::Message,
     pipeline::{CtState, Lag},
     ports::{LocalPort, Phase},
     tables::Tenant,

@@ -11,6 +11,7 @@ use std::{
 use meshgate_model::{
     HealthReport, HostRef, Id, Monitor, ObjectRef, RangeRequest, TenantId, TokenBucket,
 };
+use meshgate_wire::peer::{Health, Message};
 
 use super::{
     leases,
@@ -18,9 +19,7 @@ use super::{
 };
 use crate::{
     Counter,
-    balancer::Health,
     host::{context::Context, verdict::SideEffect},
-    migration::Message,
     ports::{LocalPort, Phase},
     time::{Millis, Time},
 };

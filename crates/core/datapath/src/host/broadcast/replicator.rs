@@ -12,6 +12,7 @@ use std::{
 use meshgate_model::{HostRef, Id, ObjectRef, TenantId, TokenBucket};
 use meshgate_wire::{
     packet::ETHERNET_BYTES,
+    peer::Message,
     tunnel::{Header, Names},
 };
 
@@ -19,7 +20,6 @@ use super::{Audience, Replication};
 use crate::{
     DropReason,
     fragments::{Datagram, FragmentTable},
-    migration::Message,
     overload::MAX_AGE,
     tables::{Hosts, Receiver, Tenant},
     time::Time,

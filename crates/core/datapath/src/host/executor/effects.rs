@@ -1,5 +1,7 @@
 //! Carries out what the stages and the features ask for.
 
+use meshgate_wire::peer::Message;
+
 use super::Executor;
 use crate::{
     Sink,
@@ -12,7 +14,6 @@ use crate::{
         renewal,
         verdict::{Reply, SideEffect, Target},
     },
-    migration::Message,
     ports::Event,
 };
 

@@ -2,6 +2,7 @@
 
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ip},
+    peer::Message,
     tunnel::End,
 };
 
@@ -16,7 +17,6 @@ use crate::{
         verdict::{Action, Target},
         view::Frame,
     },
-    migration::Message,
     overload::Offer,
     pipeline::{CtState, Rewrite},
     ports::{Event, LocalPort},

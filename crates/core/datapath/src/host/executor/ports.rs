@@ -1,6 +1,7 @@
 //! Gives events to the local ports' state machines, and carries out their effects.
 
 use meshgate_model::{Generation, HostRef, ObjectRef, SplitMix, Version};
+use meshgate_wire::peer::{Cursor, Holding, Message, Pull};
 
 use super::Executor;
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
         sightings::{self, Probe},
         verdict::{AddressEvent, Review},
     },
-    migration::{self, Cursor, Holding, Message, Pull},
+    migration,
     ports::{Event, LocalPort},
     time::Time,
 };

@@ -3,12 +3,14 @@
 use std::net::IpAddr;
 
 use meshgate_model::{Id, Mac, ObjectRef};
-use meshgate_wire::packet::{Ethernet, Ip, Transport};
+use meshgate_wire::{
+    packet::{Ethernet, Ip, Transport},
+    peer::link_to,
+};
 
 use super::build;
 use crate::{
     DropReason,
-    balancer::link_to,
     host::verdict::{Reply, Verdict},
     services::{self, IcmpError},
 };

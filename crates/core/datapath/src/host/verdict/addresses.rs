@@ -3,8 +3,9 @@
 use std::net::IpAddr;
 
 use meshgate_model::{AddressClaim, HostRef, Id, Mac};
+use meshgate_wire::peer::Message;
 
-use crate::{host::discovery::Discovery, migration::Message, ports::Event};
+use crate::{host::discovery::Discovery, ports::Event};
 
 /// A guest says that it has an address.
 #[derive(Clone, Copy, Debug)]

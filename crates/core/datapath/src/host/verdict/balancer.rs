@@ -1,14 +1,12 @@
 //! What a stage can tell the host's load balancers.
 
 use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId, Version};
-use meshgate_wire::packet::FlowKey;
-
-use crate::{
-    balancer::{AskShare, Health, HeldShare},
-    conntrack::Flow,
-    migration::Message,
-    time::Time,
+use meshgate_wire::{
+    packet::FlowKey,
+    peer::{AskShare, Health, HeldShare, Message},
 };
+
+use crate::{conntrack::Flow, time::Time};
 
 /// A listener, and a member of its pool on this host.
 pub type Holder = (ObjectRef, Id);

@@ -7,7 +7,12 @@ mod balancer;
 pub use addresses::{AddressEvent, Review, Statement};
 pub use balancer::{BalancerEvent, ClaimKey, Holder};
 use meshgate_model::{Generation, HostRef, ObjectRef, TenantId, Version};
-use meshgate_wire::{packet::FlowKey, stream::Wanted, tunnel::Header};
+use meshgate_wire::{
+    packet::FlowKey,
+    peer::{Message, Pull, Translation, TranslationKey},
+    stream::Wanted,
+    tunnel::Header,
+};
 use smallvec::SmallVec;
 
 use self::addressee::Addressee;
@@ -21,10 +26,8 @@ use super::{
 use crate::{
     Counter, DropReason,
     conntrack::{PortIndex, Side},
-    migration::{Message, Pull},
     pipeline::Rewrite,
     ports::Event,
-    recovery::{Translation, TranslationKey},
     slab::Slot,
     time::Time,
 };
@@ -93,7 +96,7 @@ pub enum SideEffect {
     /// Another host that holds this version asks for a port's flows. The port may not be local yet.
     Pull(ObjectRef, Box<Pull>, Version),
     /// A gateway gives this host that share of a QoS limit.
-    LimitShare(TenantId, crate::shared_limit::LimitId, (meshgate_model::HostId, u32)),
+    LimitShare(TenantId, meshgate_wire::peer::LimitId, (meshgate_model::HostId, u32)),
     /// The prepared move of this generation has happened.
     FollowMove(ObjectRef, Generation),
     /// Ask the host of this port's prepared binding whether the guest is there.

@@ -3,13 +3,14 @@
 use meshgate_model::Id;
 use meshgate_wire::{
     packet::{PacketMeta, protocol},
+    peer::link_to,
     tunnel::BetweenHosts,
 };
 
 use super::{groups_of, member, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::{CLAIM_WAIT, Service, link_to},
+    balancer::{CLAIM_WAIT, Service},
     conntrack::{Flow, Found, Origin, Pick, Side},
     pipeline::{
         CtState, FollowUp, Plan, Rejection, Sender, View, acl,

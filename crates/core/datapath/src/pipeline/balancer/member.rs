@@ -6,13 +6,14 @@ use std::{net::IpAddr, ops::Range};
 use meshgate_model::{Balancer, Direction, Ethertype, Id, Member};
 use meshgate_wire::{
     packet::{Ethernet, FlowKey, PacketMeta, TcpFlags, Transport, protocol},
+    peer::link_to,
     tunnel::BetweenHosts,
 };
 
 use super::{groups_of, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::{Service, link_to},
+    balancer::Service,
     conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
         CtState, Firewall, FollowUp, Plan, Rejection, Sender, View,

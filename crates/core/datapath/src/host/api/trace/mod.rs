@@ -12,12 +12,12 @@ use meshgate_wire::{
     packet::{
         Ethernet, FlowKey, Ip, IpHeader, PacketMeta, TCP_BYTES, TcpFlags, Tuple, icmp, protocol,
     },
+    peer::member_named_by,
     tunnel::{BetweenHosts, End},
 };
 
 use crate::{
     DropReason, Host, Wire,
-    balancer::member_named_by,
     conntrack::{NatKind, Side},
     host::{
         discovery::resolve,

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 
 use meshgate_model::{HostRef, Id, Mac, Version};
 use meshgate_schema::Schema;
-use meshgate_wire::{
+
+use super::Millis;
+use crate::{
     packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport},
     tunnel::End,
 };
-
-use crate::time::Millis;
 
 /// No guest's unicast frame is for a MAC that begins like this.
 const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
