@@ -34,3 +34,7 @@ pub const TCP_LAST_ACK: Millis = Millis(15_000);
 
 /// [`TCP_CLOSED`] is this after a close without loss, if the VM has no free NAT port and gets no more from the store.
 pub const TCP_CLOSED_SHORTEST: Millis = Millis(250);
+
+/// Every flow of datagrams that has had no packet for this long has expired, with its timer's slack.
+pub const WHOLE_AFTER: Millis =
+    Millis::from_secs(Millis(UDP_STREAM.0 + UDP_STREAM.0 / 16).ceil_secs());

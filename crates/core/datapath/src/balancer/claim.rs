@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshgate_model::{HostId, Id, Version};
 use meshgate_wire::peer::{Evidence, Held, Note};
 
-use super::{ASK_GAP, PoolTable};
-use crate::time::{Millis, Time};
+use crate::{
+    tables::balancers::{ASK_GAP, PoolTable},
+    time::{Millis, Time},
+};
 
 /// A flow carries packets for this long after the start of a claim that has succeeded.
 pub const LEASE: Millis = Millis(2_000);

@@ -5,10 +5,10 @@
 //!
 //! | file | its job |
 //! |---|---|
-//! | `tables.rs` | a tenant's balancers |
-//! | `route.rs` | the way to a VIP |
-//! | `spread.rs` | which member a new connection gets |
-//! | `pool.rs` | what a chooser has heard of the members' health |
+//! | `tables/balancers/mod.rs` | a tenant's balancers |
+//! | `tables/balancers/route.rs` | the way to a VIP |
+//! | `tables/balancers/spread.rs` | which member a new connection gets |
+//! | `tables/balancers/pool.rs` | what a chooser has heard of the members' health |
 //! | `roll_call.rs` | one question to all members' hosts |
 //! | `claim.rs` | how a member gets a flow of datagrams, and keeps it |
 //! | `notes.rs` | the claims that an agent has heard |
@@ -20,16 +20,10 @@
 
 mod claim;
 mod notes;
-mod pool;
 mod roll_call;
-mod route;
 mod searches;
-mod spread;
-mod tables;
 
 pub use claim::{Claim, Facts, Holding, LEASE, Outcome};
 pub use notes::Notes;
-pub use pool::{ASK_GAP, PoolTable};
 pub use roll_call::RollCall;
 pub use searches::{Allowance, CLAIM_WAIT, Searches};
-pub use tables::{Balancers, Service};

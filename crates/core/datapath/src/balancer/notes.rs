@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use super::LEASE;
 use crate::{
-    recovery::WHOLE_AFTER,
     time::{Millis, Time},
+    timeouts::WHOLE_AFTER,
 };
 
 /// A flow has expired this long after its last claim.

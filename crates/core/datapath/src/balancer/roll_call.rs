@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 
 use meshgate_model::Id;
 
-use super::pool::{ASK_GAP, MAX_UNANSWERED};
-use crate::time::Time;
+use crate::{
+    tables::balancers::{ASK_GAP, MAX_UNANSWERED},
+    time::Time,
+};
 
 /// So many members are asked at a time.
 const WINDOW: usize = 64;

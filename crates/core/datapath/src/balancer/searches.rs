@@ -8,8 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use meshgate_model::{Id, TenantId, TokenBucket};
 use meshgate_wire::packet::FlowKey;
 
-use super::{PoolTable, RollCall};
-use crate::time::{Millis, Time};
+use super::RollCall;
+use crate::{
+    tables::balancers::PoolTable,
+    time::{Millis, Time},
+};
 
 /// How long a search goes on or counts. No datagram waits longer.
 const LIFE: Millis = Millis(900);

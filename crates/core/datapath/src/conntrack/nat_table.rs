@@ -9,7 +9,7 @@ use meshgate_model::{Epoch, Id, Life, Run, RunName, Start, Term, Version};
 use meshgate_schema::Schema;
 
 use super::{Coverage, Flow, Parent, Past, RunTag};
-use crate::{recovery::WHOLE_AFTER, time::Time};
+use crate::{time::Time, timeouts::WHOLE_AFTER};
 
 /// One run's table, without its flows. Those are the ones that [belong to a run](Flow::belongs_to_run).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]

@@ -15,8 +15,7 @@ use super::{
 };
 use crate::{
     DropReason,
-    pipeline::{Firewall, may_be_pinned},
-    revocation::ports_of,
+    pipeline::{Firewall, may_be_pinned, revocation::ports_of},
     tables::{RemoteEndpoint, Service},
 };
 

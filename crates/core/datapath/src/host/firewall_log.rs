@@ -17,9 +17,9 @@ use super::{
 use crate::{
     DropReason, FirewallEvent,
     conntrack::{Flow, Side},
-    pipeline::{Heard, Lag},
+    pipeline::Heard,
     ports::LocalPorts,
-    tables::RemoteEndpoint,
+    tables::{Lag, RemoteEndpoint},
 };
 
 /// Of one project on one host.

@@ -24,8 +24,8 @@ use crate::{
     DropReason,
     fragments::Datagram,
     host::discovery::resolve,
-    pipeline::{Sender, View},
-    tables::{RemoteEndpoint, Service, Tenant},
+    pipeline::View,
+    tables::{RemoteEndpoint, Sender, Service, Tenant},
 };
 
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.

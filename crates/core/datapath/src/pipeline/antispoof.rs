@@ -7,9 +7,9 @@ use meshgate_wire::packet::{Ethernet, FlowKey, PacketMeta};
 
 use super::{Firewall, View, conntrack::Peer, filters, nat};
 use crate::{
-    DropReason, balancer,
+    DropReason,
     conntrack::{Flow, Side},
-    tables::{PortEntry, RemoteEndpoint, Service},
+    tables::{PortEntry, RemoteEndpoint, Service, balancers},
 };
 
 /// Checks the addresses of a packet from a VM.
@@ -96,7 +96,7 @@ fn misleads_addressee(view: &View, flow: &Flow) -> bool {
         !firewall.admits_anybody(key.source, service)
             && (!groups.is_empty() || firewall.require(Direction::Ingress, source, service).is_ok())
     };
-    let misleads_balancer = |balancer::Service { balancer, listener, pool, .. }| {
+    let misleads_balancer = |balancers::Service { balancer, listener, pool, .. }| {
         let mut members = pool.members_after(Id(0)).filter_map(|id| pool.member(id));
         !listener.allows_anybody(Ethertype::of(key.source))
             || balancer.keeps_source

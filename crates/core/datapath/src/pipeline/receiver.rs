@@ -1,4 +1,4 @@
-//! The rules of a packet's receiver, applied by its sender's host in case the other [is behind](crate::revocation).
+//! The rules of a packet's receiver, applied by its sender's host in case the other [is behind](crate::pipeline::revocation).
 
 use meshgate_model::Id;
 use meshgate_wire::{
@@ -6,10 +6,9 @@ use meshgate_wire::{
     tunnel::{BetweenHosts, Objection},
 };
 
-use super::{CtState, Firewall, Plan, View, balancer, can_open, conntrack::Peer};
+use super::{CtState, Firewall, Plan, View, balancer, can_open, conntrack::Peer, revocation};
 use crate::{
     conntrack::Side,
-    revocation,
     tables::{PortEntry, RemoteEndpoint},
 };
 

@@ -8,30 +8,14 @@ use meshgate_wire::{
     tunnel::BetweenHosts,
 };
 
-use super::{CtState, Heard, Lag, View, acl::Firewall, conntrack, route};
+use super::{CtState, Heard, View, acl::Firewall, conntrack, route};
 use crate::{
     DropReason,
     conntrack::{Flow, Side},
-    tables::{PortEntry, RemoteEndpoint, Tenant},
+    tables::{Lag, RemoteEndpoint, Sender},
 };
 
-/// A port that the present config lets send.
-#[derive(Clone, Copy)]
-pub struct Sender<'a> {
-    tenant: &'a Tenant,
-    pub port: PortEntry<'a>,
-}
-
 impl<'a> Sender<'a> {
-    /// It must be bound, and up with its network.
-    #[inline]
-    pub fn of(tenant: &'a Tenant, id: Id) -> Result<Self, DropReason> {
-        let port = tenant.ports.get(id).filter(|it| it.is_bound());
-        let port = port.ok_or(DropReason::UnknownSource)?;
-        tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
-        Ok(Self { tenant, port })
-    }
-
     /// Its rules, if it may send from that address.
     #[inline]
     pub fn at(self, source: IpAddr) -> Result<Firewall<'a>, DropReason> {

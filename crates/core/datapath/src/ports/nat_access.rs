@@ -7,8 +7,8 @@ use super::LocalPort;
 use crate::{
     conntrack::{Coverage, Flow, NatTable, Ownership},
     pipeline::Missing,
-    recovery::WHOLE_AFTER,
     time::{Millis, Time},
+    timeouts::WHOLE_AFTER,
 };
 
 /// For this long after its table's last progress, a port holds the packets that more would let pass.

@@ -11,7 +11,6 @@ use meshgate_wire::{
 };
 
 use super::{
-    WHOLE_AFTER,
     port::recall,
     queries::{Asker, Queries},
 };
@@ -19,6 +18,7 @@ use crate::{
     conntrack::{Flow, NatKind, NatTable, Side},
     effects::{Context, Effect},
     time::Time,
+    timeouts::WHOLE_AFTER,
 };
 
 #[derive(Debug, Default)]

@@ -9,8 +9,8 @@ use super::{handover, presumption};
 use crate::{
     conntrack::{Coverage, NatTable, Parent, Past, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
-    recovery::WHOLE_AFTER,
     time::{Millis, Time},
+    timeouts::WHOLE_AFTER,
 };
 
 /// The most tables of ended runs that a port keeps. One more takes the place of the oldest.

@@ -6,7 +6,7 @@ use crate::{
     Counter,
     conntrack::{Coverage, Flow, NatTable, Origin, Past, PastRules, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
-    recovery::WHOLE_AFTER,
+    timeouts::WHOLE_AFTER,
 };
 
 /// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest

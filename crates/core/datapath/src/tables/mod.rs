@@ -4,6 +4,7 @@
 //! apart, so that an IPv4 address takes four bytes and a tenant without IPv6 allocates nothing for it.
 
 mod address_groups;
+pub mod balancers;
 #[cfg(test)]
 mod cost_tests;
 mod fleet;
@@ -21,11 +22,13 @@ mod qos;
 mod router;
 mod routing;
 mod rules;
+mod sender;
 mod subnets;
 mod tenant;
 #[cfg(test)]
 mod tests;
 mod topology;
+pub mod unjudged;
 mod unreadable;
 mod wire;
 
@@ -39,6 +42,7 @@ pub use ports::{Holder, PortEntry, Ports, Receiver};
 pub use prefixes::Lengths;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
+pub use sender::{Lag, Sender};
 pub use tenant::{Tenant, Touched};
 pub use topology::{Topology, WayIn};
 pub use unreadable::Unreadable;

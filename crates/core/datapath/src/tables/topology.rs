@@ -11,10 +11,10 @@ use meshgate_model::{Balancer, Id, Object, Port, Project, Router};
 use meshgate_wire::tunnel::End;
 
 use super::{
-    Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Rules, Service, Start, Tenant,
-    prefixes::any_length,
+    Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Rules, Sender, Service, Start,
+    Tenant, prefixes::any_length,
 };
-use crate::{DropReason, pipeline::Sender};
+use crate::DropReason;
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,10 +13,12 @@ use meshgate_wire::{
 use super::cache::Entry;
 use crate::{
     DropReason,
-    balancer::{ASK_GAP, Notes, Searches},
+    balancer::{Notes, Searches},
     gateway::{Gateway, GatewaySink, queues::millis},
-    recovery::{WHOLE_AFTER, digest_of},
+    recovery::digest_of,
+    tables::balancers::ASK_GAP,
     time::{Millis, Time},
+    timeouts::WHOLE_AFTER,
 };
 
 /// No flow times out this soon after a datagram.

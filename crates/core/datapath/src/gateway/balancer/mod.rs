@@ -24,9 +24,12 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{ASK_GAP, CLAIM_WAIT, PoolTable, Service},
+    balancer::CLAIM_WAIT,
     pending::Waiting,
-    tables::{self, RemoteEndpoint, WayIn},
+    tables::{
+        self, RemoteEndpoint, WayIn,
+        balancers::{ASK_GAP, PoolTable, Service},
+    },
     time::{Millis, Time},
 };
 

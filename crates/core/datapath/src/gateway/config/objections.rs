@@ -1,4 +1,4 @@
-//! What the config says of the outside's packets for a port, in case its host [is behind](crate::revocation).
+//! What the config says of the outside's packets for a port, in case its host [is behind](crate::pipeline::revocation).
 
 use std::net::{IpAddr, SocketAddrV4};
 
@@ -12,8 +12,7 @@ use smallvec::SmallVec;
 use super::Config;
 use crate::{
     gateway::claims::{ClaimKind, Endpoint},
-    pipeline::{Firewall, can_open},
-    revocation,
+    pipeline::{Firewall, can_open, revocation},
     tables::{RemoteEndpoint, WayIn},
 };
 

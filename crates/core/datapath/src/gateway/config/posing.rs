@@ -7,10 +7,8 @@ use meshgate_wire::{packet::Ip, tunnel::Objection};
 
 use super::{Config, Tenant};
 use crate::{
-    balancer,
-    pipeline::Firewall,
-    revocation::ports_of,
-    tables::{Service, Topology},
+    pipeline::{Firewall, revocation::ports_of},
+    tables::{Service, Topology, balancers},
 };
 
 /// The rules of so many members are asked. A pool with more counts as one that does not admit anybody.
@@ -62,7 +60,7 @@ fn objection_behind(
                 service(called),
             )
     };
-    let is_open = |balancer::Service { balancer, listener, pool, .. }| {
+    let is_open = |balancers::Service { balancer, listener, pool, .. }| {
         let mut members = pool.members_after(Id(0)).filter_map(|id| pool.member(id)).enumerate();
         listener.allows_anybody(Ethertype::of(key.source))
             && balancer.vip_like(key.source).is_some_and(is_way_open)

@@ -13,7 +13,7 @@ use meshgate_wire::{
 use super::{Monitors, returns::Returns};
 use crate::{
     DropReason,
-    balancer::{ASK_GAP, Allowance, Claim, Facts, Holding, LEASE, Notes, Outcome, Searches},
+    balancer::{Allowance, Claim, Facts, Holding, LEASE, Notes, Outcome, Searches},
     conntrack::{Flow, Found},
     host::{
         commit::FlowUpdate,
@@ -25,6 +25,7 @@ use crate::{
     pipeline::{CtState, SPARE_BALANCER_PORTS},
     ports::{LocalPort, Phase},
     recovery::digest_of,
+    tables::balancers::ASK_GAP,
     time::{Millis, Time},
 };
 

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     DropReason,
-    balancer::{ASK_GAP, LEASE, Outcome, PoolTable},
+    balancer::{LEASE, Outcome},
     conntrack::{Flow, Found, Pick},
     host::{
         context::Context,
@@ -23,6 +23,7 @@ use crate::{
         view::HostView,
     },
     ports::{LocalPort, Phase},
+    tables::balancers::{ASK_GAP, PoolTable},
     time::{Millis, Time},
 };
 

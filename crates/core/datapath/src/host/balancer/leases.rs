@@ -8,9 +8,9 @@ use meshgate_wire::{
 
 use super::{Monitors, retry_at};
 use crate::{
-    balancer::{ASK_GAP, Balancers},
     host::{context::Context, queue::Wait, verdict::SideEffect},
     ports::Phase,
+    tables::balancers::{ASK_GAP, Balancers},
 };
 
 /// Asks for the leases that a connection to this pool needs, or for that member's.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     DropReason, PersistentMemory,
-    balancer::{ASK_GAP, RollCall, Service},
+    balancer::RollCall,
     conntrack::{Flow, NatKind},
     host::{
         context::Context,
@@ -31,6 +31,7 @@ use crate::{
         view::HostView,
     },
     ports::{LocalPort, Phase},
+    tables::balancers::{ASK_GAP, Service},
     time::{Millis, Time},
 };
 

@@ -37,12 +37,11 @@ use super::{
 };
 use crate::{
     DropReason,
-    balancer::Service,
     conntrack::{Flow, Side},
     host::verdict::BalancerEvent,
-    pipeline::{CtState, Lag},
+    pipeline::CtState,
     ports::{LocalPort, Phase},
-    tables::Tenant,
+    tables::{Lag, Tenant, balancers::Service},
     time::Time,
 };
 

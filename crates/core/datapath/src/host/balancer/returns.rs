@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meshgate_model::{Id, ObjectRef, Version};
 use meshgate_wire::stream::{Update, UpdateKind};
 
-use crate::{balancer::Balancers, time::Time};
+use crate::{tables::balancers::Balancers, time::Time};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Return {

@@ -3,10 +3,10 @@
 use meshgate_model::{Id, ObjectRef, TenantId};
 
 use crate::{
-    balancer::Service,
     conntrack::{Flow, Served},
     host::{commit::FlowUpdate, verdict::Holder, view::HostView},
     ports::{LocalPort, Phase},
+    tables::balancers::Service,
 };
 
 impl<'a> HostView<'a> {

@@ -10,13 +10,14 @@ use meshgate_wire::{
 use super::{groups_of, member, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::{CLAIM_WAIT, Service},
+    balancer::CLAIM_WAIT,
     conntrack::{Flow, Found, Origin, Pick, Side},
     pipeline::{
-        CtState, FollowUp, Plan, Rejection, Sender, View, acl,
+        CtState, FollowUp, Plan, Rejection, View, acl,
         conntrack::{self, Packet},
         established, stateless,
     },
+    tables::{Sender, balancers::Service},
 };
 
 /// A packet from the VM for that balancer.

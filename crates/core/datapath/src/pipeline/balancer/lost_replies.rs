@@ -8,12 +8,12 @@ use meshgate_wire::packet::{FlowKey, PacketMeta, Transport, protocol};
 
 use crate::{
     DropReason,
-    balancer::Service,
     conntrack::{Flow, Side},
     pipeline::{
         View,
         conntrack::{self, Packet, Peer},
     },
+    tables::balancers::Service,
 };
 
 impl<'a> View<'a> {

@@ -13,14 +13,16 @@ use meshgate_wire::{
 use super::{groups_of, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::Service,
     conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
-        CtState, Firewall, FollowUp, Plan, Rejection, Sender, View,
+        CtState, Firewall, FollowUp, Plan, Rejection, View,
         conntrack::{self, Packet, Peer},
         established, route, stateless,
     },
-    tables::{self, Destination, PortEntry, RemoteEndpoint, RoutePath, Start, unspecified},
+    tables::{
+        self, Destination, PortEntry, RemoteEndpoint, RoutePath, Sender, Start, balancers::Service,
+        unspecified,
+    },
 };
 
 /// The ports of the VIP that connections come from. Health checks use those above.

@@ -27,8 +27,8 @@ use crate::{
         verdict::Verdict,
         view::Frame,
     },
-    pipeline::{CtState, FollowUp, Heard, Lag, Plan, Rejection, View},
-    tables::{Destination, Hop, RouteLookup, Start},
+    pipeline::{CtState, FollowUp, Heard, Plan, Rejection, View},
+    tables::{Destination, Hop, Lag, RouteLookup, Start},
 };
 
 const TTL: u8 = 64;

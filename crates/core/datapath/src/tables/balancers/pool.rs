@@ -20,7 +20,7 @@ use crate::time::{Millis, Time};
 pub const ASK_GAP: Millis = Millis(50);
 
 /// A member without a lease is passed over once so many questions have had no answer. It is then asked less often.
-pub(super) const MAX_UNANSWERED: u8 = 4;
+pub const MAX_UNANSWERED: u8 = 4;
 const SILENT_GAP: Millis = Millis(1_000);
 
 /// How long a connection waits for the members that are left out, and how soon they may all be asked again.

@@ -1,5 +1,9 @@
 //! One tenant's balancers, in the shape that packets look them up.
 
+mod pool;
+mod route;
+mod spread;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -9,8 +13,8 @@ use std::{
 
 use meshgate_model::{Balancer, Id, Listener, Member, Object, Version};
 use meshgate_wire::{packet::FlowKey, peer::Health};
+pub use pool::{ASK_GAP, MAX_UNANSWERED, PoolTable};
 
-use super::pool::PoolTable;
 use crate::{DropReason, time::Time};
 
 /// An index. The id is part of each entry, because an update may give a key away before it takes it back.
