@@ -1,13 +1,16 @@
 //! What a feature may touch besides its own state, if it changes flows or the leases in the config.
 //!
-//! As for [a port's machines](crate::effects), those changes are made at once, because the feature reads them back.
+//! As for [a port's machines](crate::ports::effects), those changes are made at once, because the feature reads them back.
 //! It asks for all else by a [`SideEffect`], so it sends nothing, and calls no other feature.
 
 use meshgate_wire::tunnel::PairKeys;
 
 use super::{clock::Waking, config::Config, verdict::SideEffect, view::HostView};
 use crate::{
-    conntrack::FlowTable, effects::Nonces, pipeline::Fragments, ports::LocalPorts, time::Time,
+    conntrack::FlowTable,
+    pipeline::Fragments,
+    ports::{LocalPorts, effects::Nonces},
+    time::Time,
 };
 
 pub struct Context<'a> {

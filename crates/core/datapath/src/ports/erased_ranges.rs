@@ -4,10 +4,8 @@
 
 use meshgate_model::{Epoch, NatRange, PortRun};
 
-use crate::{
-    effects::{Context, Effect},
-    time::{Millis, Time},
-};
+use super::effects::{Context, Effect};
+use crate::time::{Millis, Time};
 
 /// A request is repeated after this, and then half as often each time. It gets no answer if the backup
 /// has the ports as another VM's, and is then repeated until the connections have expired.

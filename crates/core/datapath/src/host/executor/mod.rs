@@ -65,8 +65,12 @@ use super::{
     view::{Frame, HostView},
 };
 use crate::{
-    Sink, conntrack::FlowTable, effects::Nonces, pipeline::Fragments, ports::LocalPorts,
-    recovery::Renewals, time::Time,
+    Sink,
+    conntrack::FlowTable,
+    pipeline::Fragments,
+    ports::{LocalPorts, effects::Nonces},
+    recovery::Renewals,
+    time::Time,
 };
 
 pub struct Executor {

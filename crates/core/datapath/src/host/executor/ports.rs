@@ -7,13 +7,15 @@ use super::Executor;
 use crate::{
     Guest, Sink,
     conntrack::PortIndex,
-    effects::{Effect, HostParts},
     host::{
         sightings::{self, Probe},
         verdict::{AddressEvent, Review},
     },
-    migration,
-    ports::{Event, LocalPort},
+    ports::{
+        Event, LocalPort,
+        effects::{Effect, HostParts},
+        migration,
+    },
     time::Time,
 };
 

@@ -11,12 +11,12 @@ use meshgate_wire::{
 };
 
 use super::{
-    port::recall,
     queries::{Asker, Queries},
+    recall,
 };
 use crate::{
     conntrack::{Flow, NatKind, NatTable, Side},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::Time,
     timeouts::WHOLE_AFTER,
 };

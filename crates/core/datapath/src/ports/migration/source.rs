@@ -8,7 +8,7 @@ use meshgate_wire::peer::{Chunk, Cursor, Holding, Message, Pull, Run, Wants};
 use super::record::RecordExt;
 use crate::{
     conntrack::{PortIndex, TableCopy},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     slab::Slot,
     time::{Millis, Time},
 };

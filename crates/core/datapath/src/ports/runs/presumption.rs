@@ -8,7 +8,7 @@ use meshgate_model::{Id, Version};
 use super::handover;
 use crate::{
     conntrack::{Coverage, NatTable, PortIndex, UNNAMED},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::Time,
 };
 

@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, mem, net::SocketAddr};
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id, Life};
 use meshgate_wire::peer::{Query, Report, Scope, Translation, TranslationKey};
 
-use super::digest_of;
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
-    recovery::TranslationExt,
+    recovery::{TranslationExt, digest_of},
     time::{Millis, Time},
 };
 

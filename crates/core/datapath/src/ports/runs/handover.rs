@@ -1,11 +1,11 @@
-//! Rules 2 to 4: what a parent gives, and what its child takes. [`crate::migration`] carries the flows.
+//! Rules 2 to 4: what a parent gives, and what its child takes. [`crate::ports::migration`] carries the flows.
 
 use meshgate_wire::{packet::protocol, peer::Handover};
 
 use crate::{
     Counter,
     conntrack::{Coverage, Flow, NatTable, Origin, Past, PastRules, PortIndex, RunTag, UNNAMED},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     timeouts::WHOLE_AFTER,
 };
 

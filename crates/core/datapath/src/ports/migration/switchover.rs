@@ -12,7 +12,7 @@ use meshgate_wire::{
 
 use crate::{
     conntrack::Ownership,
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
 };
 

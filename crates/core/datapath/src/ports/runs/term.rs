@@ -6,7 +6,7 @@ use super::handover;
 use crate::{
     Counter,
     conntrack::{Coverage, NatTable},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
 };
 

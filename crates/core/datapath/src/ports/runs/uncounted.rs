@@ -2,7 +2,7 @@
 
 use crate::{
     conntrack::{Flow, Found, NatKind},
-    effects::Context,
+    ports::effects::Context,
 };
 
 fn is_limited(flow: &Flow, cx: &Context) -> bool {

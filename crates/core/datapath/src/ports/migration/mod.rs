@@ -7,7 +7,7 @@
 //!   need no care: their addresses are in their packets, and config judges them again on any host.
 //!   Under a *prepared* binding a host serves nothing until the old one has answered ([`switchover`]).
 //! - **The table** of the translations that a host has chosen follows the guest's memory, by the name of
-//!   its run. [`crate::runs`] has those rules.
+//!   its run. [`crate::ports::runs`] has those rules.
 //!
 //! ```text
 //! old host                                 new host

@@ -8,7 +8,7 @@ use uuid::Uuid;
 use super::{handover, presumption};
 use crate::{
     conntrack::{Coverage, NatTable, Parent, Past, PortIndex, RunTag, UNNAMED},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
     timeouts::WHOLE_AFTER,
 };

@@ -6,7 +6,7 @@ use meshgate_wire::packet::protocol;
 
 use crate::{
     conntrack::{FLOWS_PER_VM, Flow, NatKind, State},
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
 };
 

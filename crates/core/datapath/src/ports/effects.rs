@@ -1,6 +1,6 @@
 //! What a port's state machines may read, and the effects that they ask for.
 //!
-//! The machines ([`ports`](crate::ports), [`migration`](crate::migration)) send nothing and forward
+//! The machines ([`ports`](crate::ports), [`migration`](crate::ports::migration)) send nothing and forward
 //! no packet. They return [`Effect`]s, which the host carries out afterwards. The one thing that they
 //! change directly is the crash-safe memory: the flow table and the port's [`Ownership`] record.
 //! The order of those writes decides what a restart finds, so it has to be visible in the machine.
@@ -12,10 +12,10 @@ use meshgate_model::{
 };
 use meshgate_wire::peer::Message;
 
+use super::migration::Switchover;
 use crate::{
     Counter, DropReason,
     conntrack::{FlowTable, NatTable, Ownership, PortIndex},
-    migration::Switchover,
     tables::Tenant,
     time::Time,
 };

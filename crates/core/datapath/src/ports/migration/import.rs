@@ -11,8 +11,10 @@ use super::{
 use crate::{
     Counter,
     conntrack::{ESTABLISHED_IDLE, NatTable, Parent, RunTag, UNNAMED},
-    effects::{Context, Effect},
-    runs::{handover, uncounted},
+    ports::{
+        effects::{Context, Effect},
+        runs::{handover, uncounted},
+    },
     time::{Millis, Time},
     timeouts::WHOLE_AFTER,
 };

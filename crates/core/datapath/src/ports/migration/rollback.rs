@@ -6,7 +6,7 @@
 use meshgate_model::{Binding, Generation};
 
 use crate::{
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
 };
 

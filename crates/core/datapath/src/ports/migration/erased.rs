@@ -5,7 +5,7 @@ use meshgate_model::{HostRef, MAX_PREVIOUS_BINDINGS};
 use meshgate_wire::peer::Message;
 
 use crate::{
-    effects::{Context, Effect},
+    ports::effects::{Context, Effect},
     time::{Millis, Time},
 };
 

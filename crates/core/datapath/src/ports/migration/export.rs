@@ -11,8 +11,10 @@ use meshgate_wire::{
 use super::record::RecordExt;
 use crate::{
     conntrack::{Flow, Found, NatTable, Parent, Past, PortIndex, UNNAMED},
-    effects::{Context, Effect},
-    runs::handover,
+    ports::{
+        effects::{Context, Effect},
+        runs::handover,
+    },
     slab::Slot,
     time::{Millis, Time},
 };

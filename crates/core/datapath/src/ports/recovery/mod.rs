@@ -1,21 +1,23 @@
 //! Rule 6: how a table that has a term becomes whole, by the gateways' reports or by waiting.
 
+mod leftovers;
+mod queries;
+
 use std::collections::BTreeSet;
 
+pub use leftovers::Leftovers;
 use meshgate_model::{Floating, Forward, HostId};
 use meshgate_wire::{
     packet::FlowKey,
     peer::{Message, Report, Scope, Translation},
 };
 
-use super::{
-    TranslationExt,
-    queries::{Asker, Queries},
-};
+use self::queries::{Asker, Queries};
+use super::effects::{Context, Effect};
 use crate::{
     Counter,
     conntrack::{Coverage, DisputedTuples, Flow, NatKind, Side},
-    effects::{Context, Effect},
+    recovery::TranslationExt,
     time::{Millis, Time},
 };
 
