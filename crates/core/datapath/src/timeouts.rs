@@ -38,3 +38,6 @@ pub const TCP_CLOSED_SHORTEST: Millis = Millis(250);
 /// Every flow of datagrams that has had no packet for this long has expired, with its timer's slack.
 pub const WHOLE_AFTER: Millis =
     Millis::from_secs(Millis(UDP_STREAM.0 + UDP_STREAM.0 / 16).ceil_secs());
+
+/// A member that has not won a flow this long after it was picked may be dead, and another may have it.
+pub const CLAIM_WAIT: Millis = Millis(200);

@@ -26,4 +26,38 @@ mod searches;
 pub use claim::{Claim, Facts, Holding, LEASE, Outcome};
 pub use notes::Notes;
 pub use roll_call::RollCall;
-pub use searches::{Allowance, CLAIM_WAIT, Searches};
+pub use searches::{Allowance, Searches};
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Id, Version};
+    use meshgate_wire::{packet::FlowKey, peer::*};
+
+    use super::{claim::MAX_SUSPECTS, notes::MAX_CLAIMANTS};
+
+    #[test]
+    fn the_longest_evidence_fits_in_a_message() {
+        let (end, member) = ("ffff::ffff".parse().unwrap(), Id(u64::MAX));
+        let (version, age) = (Version(u64::MAX), Millis(u64::MAX));
+        let evidence = Some(Box::new(Evidence {
+            nonce: u64::MAX,
+            is_whole: true,
+            notes: vec![Note { member, version, age }; MAX_CLAIMANTS],
+            edited: version,
+            are_out: vec![(member, true); MAX_SUSPECTS],
+            gateways: u64::MAX,
+            held: Some(Held { stamp: u32::MAX, age }),
+            is_first: true,
+            version: Version(u64::MAX),
+        }));
+        let connection = Connection::from(FlowKey {
+            protocol: 255,
+            source: end,
+            source_port: u16::MAX,
+            destination: end,
+            destination_port: u16::MAX,
+        });
+        let answer = Message::Sought { member, connection, is_here: true, evidence };
+        assert!(answer.encode().len() <= Message::MAX_BYTES);
+    }
+}

@@ -17,9 +17,6 @@ use crate::{
 /// How long a search goes on or counts. No datagram waits longer.
 const LIFE: Millis = Millis(900);
 
-/// A member that has not won a flow this long after it was picked may be dead, and another may have it.
-pub const CLAIM_WAIT: Millis = Millis(200);
-
 const QUESTIONS_PER_S: usize = 20_000;
 const QUESTIONS_AT_ONCE: usize = 16_384;
 

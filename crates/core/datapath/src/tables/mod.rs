@@ -38,6 +38,7 @@ pub use self::names::{NameKey, NamedPort};
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 
+pub use meshgate_wire::packet::{v4, v6};
 pub use ports::{Holder, PortEntry, Ports, Receiver};
 pub use prefixes::Lengths;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
@@ -47,22 +48,6 @@ pub use tenant::{Tenant, Touched};
 pub use topology::{Topology, WayIn};
 pub use unreadable::Unreadable;
 pub use wire::{PhysicalNetwork, Wire};
-
-/// The address, for code that serves only IPv4: ARP, DHCP and NAT.
-pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
-    match address {
-        IpAddr::V4(address) => Some(address),
-        IpAddr::V6(_) => None,
-    }
-}
-
-/// The same for IPv6.
-pub fn v6(address: IpAddr) -> Option<Ipv6Addr> {
-    match address {
-        IpAddr::V4(_) => None,
-        IpAddr::V6(address) => Some(address),
-    }
-}
 
 /// `0.0.0.0` or `::`, whichever is of the same family as `like`.
 pub fn unspecified(like: IpAddr) -> IpAddr {

@@ -128,3 +128,19 @@ pub(crate) fn be32(bytes: &[u8], at: usize) -> u32 {
 pub(crate) fn put16(bytes: &mut [u8], at: usize, value: u16) {
     bytes[at..at + 2].copy_from_slice(&value.to_be_bytes());
 }
+
+/// The address, for code that serves only IPv4: ARP, DHCP and NAT.
+pub fn v4(address: std::net::IpAddr) -> Option<std::net::Ipv4Addr> {
+    match address {
+        std::net::IpAddr::V4(address) => Some(address),
+        std::net::IpAddr::V6(_) => None,
+    }
+}
+
+/// The same for IPv6.
+pub fn v6(address: std::net::IpAddr) -> Option<std::net::Ipv6Addr> {
+    match address {
+        std::net::IpAddr::V4(_) => None,
+        std::net::IpAddr::V6(address) => Some(address),
+    }
+}

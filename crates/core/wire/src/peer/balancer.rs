@@ -266,32 +266,3 @@ impl Seek {
         })
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        balancer::{claim::MAX_SUSPECTS, notes::MAX_CLAIMANTS},
-        migration::Message,
-    };
-
-    #[test]
-    fn the_longest_evidence_fits_in_a_message() {
-        let (end, member) = ("[ffff::ffff]:65535".parse().unwrap(), Id(u64::MAX));
-        let (version, age) = (Version(u64::MAX), Millis(u64::MAX));
-        let evidence = Some(Box::new(Evidence {
-            nonce: u64::MAX,
-            is_whole: true,
-            notes: vec![Note { member, version, age }; MAX_CLAIMANTS],
-            edited: version,
-            are_out: vec![(member, true); MAX_SUSPECTS],
-            gateways: u64::MAX,
-            held: Some(Held { stamp: u32::MAX, age }),
-            is_first: true,
-            version: Version(u64::MAX),
-        }));
-        let connection = Connection { protocol: 255, client: end, service: end };
-        let answer = Message::Sought { member, connection, is_here: true, evidence };
-        assert!(answer.encode().len() <= Message::MAX_BYTES);
-    }
-}

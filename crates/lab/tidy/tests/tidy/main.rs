@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod datapath;
 mod documents;
 mod fixtures;
 mod formats;

@@ -24,13 +24,13 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::CLAIM_WAIT,
     pending::Waiting,
     tables::{
         self, RemoteEndpoint, WayIn,
         balancers::{ASK_GAP, PoolTable, Service},
     },
     time::{Millis, Time},
+    timeouts::CLAIM_WAIT,
 };
 
 /// How long a packet waits for its member. A client repeats its SYN after a second.

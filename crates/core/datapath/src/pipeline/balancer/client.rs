@@ -10,7 +10,6 @@ use meshgate_wire::{
 use super::{groups_of, member, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::CLAIM_WAIT,
     conntrack::{Flow, Found, Origin, Pick, Side},
     pipeline::{
         CtState, FollowUp, Plan, Rejection, View, acl,
@@ -18,6 +17,7 @@ use crate::{
         established, stateless,
     },
     tables::{Sender, balancers::Service},
+    timeouts::CLAIM_WAIT,
 };
 
 /// A packet from the VM for that balancer.

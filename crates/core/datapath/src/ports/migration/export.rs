@@ -180,10 +180,12 @@ pub fn chunks<I: Iterator<Item = Found>>(
 
 #[cfg(test)]
 mod tests {
+
+    use meshgate_wire::peer::Handover;
+
     use super::*;
     use crate::{
         conntrack::{Packed, largest_record},
-        runs::handover::Handover,
         time::{Millis, Time},
     };
 

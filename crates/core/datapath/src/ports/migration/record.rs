@@ -45,11 +45,11 @@ fn flipped(flow: &Flow, port_index: PortIndex, now: Time) -> Flow {
 #[cfg(test)]
 mod tests {
 
-    use meshgate_model::{HostId, Id, Version};
-    use meshgate_wire::packet::Tuple;
+    use meshgate_model::{Generation, HostId, HostRef, Id, Version};
+    use meshgate_wire::{packet::Tuple, peer::*};
 
     use super::*;
-    use crate::conntrack::{NatKind, Side};
+    use crate::{conntrack::Side, recovery::TranslationExt};
 
     #[test]
     fn every_message_comes_back_and_a_flow_keeps_its_layout() {

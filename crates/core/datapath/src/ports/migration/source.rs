@@ -201,7 +201,7 @@ mod tests {
     use crate::{
         FlowMemory, PersistentMemory,
         conntrack::{FlowTable, NUMBERS, numbered},
-        migration::chunks,
+        ports::migration::chunks,
     };
 
     #[test]

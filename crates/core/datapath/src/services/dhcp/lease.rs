@@ -7,10 +7,12 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{DhcpOption, Port, Route, Subnet};
-use meshgate_wire::proxy::{METADATA, RESOLVER};
+use meshgate_wire::{
+    packet::v4,
+    proxy::{METADATA, RESOLVER},
+};
 
 use super::option;
-use crate::tables::v4;
 
 /// Neutron's default.
 const LEASE_SECONDS: u32 = 86_400;
