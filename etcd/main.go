@@ -30,6 +30,8 @@ const (
 	// As long as etcd gives a peer.
 	handshakeTimeout = 10 * time.Second
 	readInterval     = 500 * time.Millisecond
+	// The most that gRPC would grow it to.
+	windowBytes = 16 << 20
 )
 
 func main() {
@@ -145,6 +147,9 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	options := []grpc.ServerOption{
 		grpc.Creds(admittedClients{credentials.NewTLS(tls)}),
 		grpc.ConnectionTimeout(handshakeTimeout),
+		// Or gRPC measures the path with a ping after nearly every call, which costs three packets.
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
 		grpc.ChainUnaryInterceptor(tellLastingQuota(), tellVoterCount(etcd), keepOrder()),
 	}
 	if least := cfg.GRPCKeepAliveMinTime; least > 0 {

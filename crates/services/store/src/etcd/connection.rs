@@ -24,6 +24,7 @@ use tonic::{Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::Call;
+use super::cork::Corked;
 use super::kv::{Watch, WatchRequest, Watched};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -194,6 +195,8 @@ fn server_name(address: &str) -> io::Result<ServerName<'static>> {
 async fn handshake(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
 ) -> io::Result<(SendRequest<Body>, watch::Receiver<()>)> {
+    let (reader, writer) = tokio::io::split(stream);
+    let stream = tokio::io::join(reader, Corked::new(writer));
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)

@@ -2,6 +2,7 @@
 
 pub(crate) mod auth;
 mod connection;
+mod cork;
 pub(crate) mod kv;
 pub(crate) mod logged;
 pub(crate) mod membership;
