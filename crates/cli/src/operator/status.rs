@@ -179,8 +179,13 @@ fn verdict(status: &Status) -> String {
         )
     });
     let quarantine = quarantine.unwrap_or_default();
+    let limited = String::from_iter(status.limited.iter().map(|it| {
+        let (project, writes) =
+            (it.project.escape_debug(), count(it.refused_writes as usize, "write"));
+        format!("LIMITED: project {project} was refused {writes}. {}\n", it.reason)
+    }));
     format!(
-        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{quarantine}{problems}"
+        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{quarantine}{limited}{problems}"
     )
 }
 

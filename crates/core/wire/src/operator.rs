@@ -49,8 +49,22 @@ pub struct Status {
     /// After a new epoch: for how long some public addresses still carry nothing. That is no problem by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quarantine_s: Option<u64>,
+    /// The projects that have met a quota or a rate on this server in the last minute. That is no problem by itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited: Vec<LimitedProject>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
+}
+
+/// A project whose writes are being refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitedProject {
+    /// Its id.
+    pub project: String,
+    /// Since it last went for a minute without a refusal.
+    pub refused_writes: u64,
+    /// The message of the last refusal, which names the limit.
+    pub reason: String,
 }
 
 /// An upgrade or a rollback that is under way.

@@ -33,7 +33,7 @@ pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     }
     let grew = |quota| match quota {
         Quota::Count(kind) => after.counts[kind as usize] > before.counts[kind as usize],
-        Quota::PublicAddresses => false,
+        Quota::PublicAddresses | Quota::WriteRatePercent => false,
         Quota::StoreMib => after.stored_bytes > before.stored_bytes,
     };
     require_within(!caller.is_admin(), edit.others(Guard::Derived), edit, |quota| {
@@ -101,7 +101,7 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
                     .contains(&kind)
                     .then(|| count(edit.others(Guard::Derived), &home, edit, kind)),
                 Quota::StoreMib => Some(store_mib(edit.others(Guard::Derived), &home, edit)),
-                Quota::PublicAddresses => None,
+                Quota::PublicAddresses | Quota::WriteRatePercent => None,
             },
         )?;
     }
@@ -243,6 +243,7 @@ fn used(cloud: &dyn Cloud, tenant: &Tenant, quota: Quota) -> i64 {
             all.saturating_sub(tenant.addresses_beyond_quota()) as i64
         }
         Quota::StoreMib => store_mib(cloud, tenant, tenant),
+        Quota::WriteRatePercent => 0,
     }
 }
 

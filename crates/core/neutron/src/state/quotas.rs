@@ -15,10 +15,12 @@ pub(crate) enum Quota {
     PublicAddresses,
     /// The room that all of its resources take in the store, with their names, tags and the rest.
     StoreMib,
+    /// How fast its members may write, as a share of each of the API servers' rates.
+    WriteRatePercent,
 }
 
 impl Quota {
-    const COUNT: usize = Kind::COUNT + 2;
+    const COUNT: usize = Kind::COUNT + 3;
 
     /// Each with its name in `/quotas`, and its limit unless an operator sets another.
     fn all() -> impl Iterator<Item = (Self, &'static str, i64)> {
@@ -26,6 +28,7 @@ impl Quota {
         Kind::ALL.into_iter().filter_map(count).chain([
             (Self::PublicAddresses, "public_address", UNSET),
             (Self::StoreMib, "store_mib", DEFAULT_STORE_MIB),
+            (Self::WriteRatePercent, "write_rate_percent", 100),
         ])
     }
 
@@ -34,6 +37,7 @@ impl Quota {
             Self::Count(kind) => kind as usize,
             Self::PublicAddresses => Kind::COUNT,
             Self::StoreMib => Kind::COUNT + 1,
+            Self::WriteRatePercent => Kind::COUNT + 2,
         }
     }
 }
@@ -57,7 +61,7 @@ const VMS_PER_FREE_ADDRESS: u32 = 64;
 /// A router's own address has room for only 50, because the first get large spares.
 const HEAD_START_VMS: u32 = 16;
 
-/// A limit for each kind of resource, and for two totals. A negative one is no limit.
+/// A limit for each kind of resource, for two totals, and for the rates of writes. A negative one is no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quotas([i64; Quota::COUNT]);
 
@@ -112,6 +116,11 @@ impl Quotas {
             quota: limit.map(|limit| limit.saturating_add(for_vms)),
             shares_from: (!is_set).then_some(ADDRESSES_BEFORE_SHARING + for_vms),
         }
+    }
+
+    /// The `write_rate_percent` of the project of `home`, given these defaults. `None` is no limit.
+    pub fn write_rate_percent(self, home: Option<&Tenant>) -> Option<usize> {
+        home.map_or(self, |it| self.of(it)).limit(Quota::WriteRatePercent).try_into().ok()
     }
 
     fn limit(self, of: Quota) -> i64 {

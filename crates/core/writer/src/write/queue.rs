@@ -13,7 +13,7 @@ use super::{
     doubts::Doubts,
     jobs::{Job, Jobs},
     pace::Pace,
-    rates::Payers,
+    rates::{Payers, Percent},
     unobserved::Unobserved,
 };
 use crate::{
@@ -337,6 +337,7 @@ impl<T> WriteQueue<T> {
                 self.drain_before(job);
                 break;
             }
+            self.learn_rates(&job.write, context);
             let steps = Steps::from_now();
             // Again, because the writes ahead of it may have run up a debt.
             if let Err(refusal) = self.check_debt(&job.write) {
@@ -440,6 +441,18 @@ impl<T> WriteQueue<T> {
     fn drain_before(&mut self, job: Job<T>) {
         self.must_drain = true;
         self.queue.push_front(job);
+    }
+
+    fn learn_rates(
+        &mut self,
+        write: &Write,
+        RequestContext { view, settings, .. }: RequestContext<'_>,
+    ) {
+        if write.limited {
+            let payer = write.work.payer();
+            let percent = Percent(settings.quotas.write_rate_percent(view.tenant(payer)));
+            self.rates.with(payer, self.now, |it| it.percent = percent);
+        }
     }
 
     fn check_debt(&mut self, write: &Write) -> Result<(), Answer> {

@@ -35,6 +35,24 @@ pub(super) struct Rates {
     sent: TokenBucket,
     replies: TokenBucket,
     steps: TokenBucket,
+    /// As of its last write that was decided.
+    pub percent: Percent,
+}
+
+/// A project's `write_rate_percent`. `None` is no limit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Percent(pub Option<usize>);
+
+impl Default for Percent {
+    fn default() -> Self {
+        Self(Some(100))
+    }
+}
+
+impl Percent {
+    fn of(self, rate: usize) -> usize {
+        self.0.map_or(usize::MAX, |percent| (rate.saturating_mul(percent.max(1)) / 100).max(1))
+    }
 }
 
 /// What the members' writes in one transaction come to.
@@ -50,7 +68,7 @@ pub(super) struct Usage {
 impl Rates {
     pub fn take_request(&mut self, settings: &Settings, now: Duration) -> Result<(), Answer> {
         // A tenant may use a whole second's writes at once.
-        let rate = settings.writes_per_second.max(1) as usize;
+        let rate = self.percent.of(settings.writes_per_second as usize).min(u32::MAX as usize);
         if self.requests.take(1, rate, rate, now) {
             return Ok(());
         }
@@ -76,18 +94,22 @@ impl Rates {
     }
 
     pub fn charge(&mut self, usage: Usage, settings: &Settings, now: Duration) {
-        self.stored.charge(usage.stored_bytes, settings.stored_bytes_per_second, now);
+        self.stored.charge(
+            usage.stored_bytes,
+            self.percent.of(settings.stored_bytes_per_second),
+            now,
+        );
         let sent = usage.bytes_to_each_host.saturating_mul(usage.hosts.max(MIN_HOSTS));
         let sent = sent.saturating_add(usage.detail_bytes * MIN_HOSTS);
-        self.sent.charge(sent, settings.sent_bytes_per_second, now);
+        self.sent.charge(sent, self.percent.of(settings.sent_bytes_per_second), now);
     }
 
     pub fn charge_reply(&mut self, bytes: usize, now: Duration) {
-        self.replies.charge(bytes, REPLY_BYTES_PER_SECOND, now);
+        self.replies.charge(bytes, self.percent.of(REPLY_BYTES_PER_SECOND), now);
     }
 
     pub fn charge_steps(&mut self, steps: usize, now: Duration) {
-        self.steps.charge(steps.saturating_sub(FREE_STEPS), STEPS_PER_SECOND, now);
+        self.steps.charge(steps.saturating_sub(FREE_STEPS), self.percent.of(STEPS_PER_SECOND), now);
     }
 
     /// How long it is until all that was used is forgotten.

@@ -253,6 +253,17 @@ fn edits_are_limited_by_their_bytes_times_the_tenants_hosts() {
     assert!((5..25).contains(&saved[0]) && (1..4).contains(&saved[1]), "{saved:?}");
 }
 
+#[test]
+fn an_admin_raises_the_rates_of_one_project() {
+    let saved = [100, 1000, -1].map(|percent| {
+        let (mut rig, toggle) = large_router(4000);
+        rig.call("admin", "PUT", "quotas/a", json!({"quota": {"write_rate_percent": percent}}));
+        assert_eq!(rig.get("admin", "quotas/b")["write_rate_percent"], 100);
+        (0..400).take_while(|round| toggle(&mut rig, round % 2 == 1) == 200).count()
+    });
+    assert!((9..=11).contains(&(saved[1] / saved[0])) && saved[2] == 400, "{saved:?}");
+}
+
 /// The storm of `workloads/write-storm.toml`, which the benchmark sends as an admin.
 #[test]
 fn a_member_on_4000_hosts_may_edit_5000_rules_a_second_for_10_seconds() {

@@ -3,6 +3,7 @@
 //! Readers and write queues work on immutable views, so no lock is held across any real work.
 
 mod follower;
+mod limited;
 mod outbox;
 mod queues;
 mod sharing;
@@ -25,6 +26,7 @@ use tokio::{
 };
 
 use self::{
+    limited::Limited,
     outbox::Outbox,
     queues::{Submission, WriteQueues},
 };
@@ -47,6 +49,7 @@ type Published = Option<Arc<View>>;
 pub struct Engine {
     pub store: Store,
     pub metrics: Metrics,
+    pub limited: Limited,
     /// For the follower.
     pub events: mpsc::Sender<Event>,
     settings: Settings,
@@ -103,6 +106,7 @@ impl Engine {
         let engine = Arc::new(Self {
             store,
             metrics,
+            limited: Limited::default(),
             events,
             settings,
             views,

@@ -24,7 +24,9 @@ impl Engine {
                 let lender = (!recalls).then(|| write.work.tenant());
                 let adds_subnets =
                     matches!(&write.work, Work::Request(it) if it.may_add_public_subnets());
+                let payer = write.work.payer();
                 let answer = self.submit(write, effort, came, on_busy).await;
+                self.limited.note(payer, &answer.response, self.now());
                 if adds_subnets && let Some(at) = answer.position {
                     tokio::spawn(self.clone().address_waiting_routers(at.revision));
                 }

@@ -193,6 +193,22 @@ async fn a_project_that_fills_its_share_of_the_queue_is_refused_at_once_and_alon
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_quota_or_rate_that_each_project_has_met() {
+    let site = Site::new().await;
+    let api = site.server(&["--writes-per-second", "1", "--default-quotas", "router=0"]).await;
+    api.create("a", "network", json!({})).await;
+    until(async || api.post("a", "/v2.0/networks", json!({"network": {}})).await.status == 429)
+        .await;
+    api.create("admin", "network", json!({"project_id": "b"})).await;
+    assert_eq!(api.post("b", "/v2.0/routers", json!({"router": {}})).await.status, 409);
+    let status = api.get("admin", "/meshgate/v1/status").await.body;
+    for (project, words) in [("a", "over 1 writes a second"), ("b", "['router']")] {
+        let it = status["limited"].as_array().unwrap().iter().find(|it| it["project"] == project);
+        assert!(it.unwrap()["reason"].as_str().unwrap().contains(words), "{status}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_admin_can_add_a_rule_to_the_default_group_of_a_project_that_never_wrote() {
     let site = Site::new().await;
     let api = site.server(&[]).await;

@@ -66,6 +66,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
             .upgrade()
             .map(|(format, names)| Upgrade { format: format.0, waits_for: names.into() }),
         quarantine_s: view.rest_left_after_restore().map(|left| left.as_secs()),
+        limited: engine.limited.list(&view, engine.now()),
         problems: Vec::new(),
     };
     status.problems = problems(&status, &view, engine.why_unreadable());
