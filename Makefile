@@ -29,7 +29,7 @@ build: programs ## The same for benchmarks, with the agent optimised as a whole,
 	install $(TARGET)/agent/meshgate-agent bin/
 
 profile: programs ## Record anew where the agent spends its time, for `build` and `product`; needs root and llvm-profdata
-	RUSTFLAGS="-Cprofile-generate -Cllvm-args=-disable-vp -Cllvm-args=-runtime-counter-relocation" \
+	LLVM_PROFILE_FILE=/dev/null RUSTFLAGS="-Cprofile-generate -Cllvm-args=-disable-vp -Cllvm-args=-runtime-counter-relocation" \
 		$(BUILD_AGENT) -- $(AGENT_FLAGS)
 	benchmarks/record-profile $(TARGET)/agent/meshgate-agent $(AGENT_PROFILE)
 
