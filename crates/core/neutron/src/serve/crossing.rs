@@ -48,7 +48,7 @@ impl Request {
                 || self.caller.is_admin()
                     && uuids(fields, "binding:host_id")
                         .any(|it| !it.is_empty() && cloud.host(it).is_none())
-                || self.guest_of(cloud, target, fields).is_some()
+                || self.possible_guest_of(target, fields).is_some()
         };
         let may_lead_abroad =
             self.route.owner().is_some_and(|it| it.collection.kind == Kind::FloatingIp)
@@ -114,20 +114,26 @@ impl Request {
         target: TenantId,
         fields: Fields<'a>,
     ) -> Option<&'a str> {
+        let (of, project) = self.possible_guest_of(target, fields)?;
+        let is_parents = self.caller.is_admin()
+            && named_project(fields).ok()?.is_none()
+            && !is_admins_own(&self.caller, &cloud.tenant(target)?, of, fields);
+        (!is_parents).then_some(project)
+    }
+
+    /// What that may be, by the request alone. Only a current cloud shows whether an admin's resource is its parent's instead.
+    fn possible_guest_of<'a>(
+        &'a self,
+        target: TenantId,
+        fields: Fields<'a>,
+    ) -> Option<(&'a Collection, &'a str)> {
         let of = match self.route {
             Route::Collection(of, _) if of.may_be_guests() => of,
             _ => return None,
         };
-        let project = match named_project(fields).ok()?.filter(|_| self.caller.is_admin()) {
-            Some(project) => project,
-            None if self.caller.is_admin()
-                && !is_admins_own(&self.caller, &cloud.tenant(target)?, of, fields) =>
-            {
-                return None;
-            }
-            None => &self.caller.project,
-        };
-        Some(project).filter(|it| directory::tenant_id(it) != target)
+        let named = named_project(fields).ok()?.filter(|_| self.caller.is_admin());
+        let project = named.unwrap_or(&self.caller.project);
+        (directory::tenant_id(project) != target).then_some((of, project))
     }
 
     /// Whether it may change something of which other tenants may have copies.

@@ -132,3 +132,15 @@ fn nothing_is_borrowed_while_a_host_could_ignore_it() {
         "UpgradeInProgress",
     );
 }
+
+/// Otherwise the server would not ready the service's groups, and the write would get 503.
+#[test]
+fn a_server_that_lacks_a_new_network_catches_up_before_it_makes_a_services_port() {
+    use meshgate_neutron::{Caller, Request, Role};
+
+    let network = Api::new().create("network", json!({}));
+    let body = json!({"port": {"network_id": network}}).to_string();
+    let caller = Caller { is_service: true, ..Caller::new("octavia", Role::Admin) };
+    let request = Request::parse(caller, "POST", "/v2.0/ports", "", body.as_bytes(), None).unwrap();
+    assert!(request.is_crossing(&Api::new().cloud));
+}
