@@ -72,7 +72,7 @@ fn links_to_a_heading_find_it() {
 fn the_walks_and_the_recipe_name_real_files() {
     let sources = files(&root().join("crates"), ".rs").into_iter();
     let sources = Vec::from_iter(sources.map(|(it, _)| it.display().to_string()));
-    for page in ["ARCHITECTURE.md", "CONTRIBUTING.md"] {
+    for page in ["CONTRIBUTING.md", "docs/internals/code-paths.md", "docs/internals/rules.md"] {
         let text = std::fs::read_to_string(root().join(page)).unwrap();
         let spans = text.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
         for span in spans.filter(|span| span.ends_with(".rs") && *span != EXAMPLE) {
