@@ -9,10 +9,13 @@ use std::{
 };
 
 use meshgate_model::{HostId, HostRef, ObjectRef};
-use meshgate_schema::{Message, Schema};
-use meshgate_wire::stream::Update;
+use meshgate_schema::Message;
+use meshgate_wire::{
+    peer::{DetourMessage, Loss, Page},
+    stream::Update,
+};
 
-use super::{Gateway, GatewaySink, claims::ClaimKind, detours::DetourMessage, orphans::Orphan};
+use super::{Gateway, GatewaySink, claims::ClaimKind};
 use crate::{
     conntrack::DATAGRAM_IDLE,
     time::{Millis, Time},
@@ -27,34 +30,6 @@ const MAX_INQUIRIES: usize = 4_096;
 const MAX_PER_ROUND: usize = 64;
 /// Keeps a page within a 1,500-byte underlay.
 const PER_PAGE: usize = 16;
-
-/// A floating IP, and the port that has lost it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(skip_unknown)]
-pub(super) struct Loss {
-    #[schema(1)]
-    pub address: IpAddr,
-    #[schema(2)]
-    pub port: ObjectRef,
-}
-
-/// One part of a gateway's list.
-#[derive(Clone, Debug, Schema)]
-#[schema(skip_unknown)]
-pub(super) struct Page {
-    #[schema(1)]
-    loss: Loss,
-    #[schema(2)]
-    orphans: Vec<Orphan>,
-    /// Tells one list from the next.
-    #[schema(3)]
-    made_at: Time,
-    #[schema(4)]
-    index: u32,
-    /// How many the list has. Zero if its gateway has yet to see the loss, and so may carry further flows.
-    #[schema(5)]
-    count: u32,
-}
 
 #[derive(Debug)]
 struct Inquiry {

@@ -1,9 +1,9 @@
 //! What operators and the shell may ask of a gateway.
 
 use meshgate_model::{TenantId, Version};
-use meshgate_wire::{admin::Counters, digest::Digests};
+use meshgate_wire::{admin::Counters, digest::Digests, peer::UplinkState};
 
-use super::{Gateway, PublicBlock, UplinkState};
+use super::{Gateway, PublicBlock};
 use crate::{Counter, Stats};
 
 const COUNTERS: &[Counter] = &[

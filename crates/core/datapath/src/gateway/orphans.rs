@@ -10,10 +10,12 @@ use std::{
 };
 
 use meshgate_model::ObjectRef;
-use meshgate_schema::Schema;
-use meshgate_wire::packet::{Ip, Transport};
+use meshgate_wire::{
+    packet::{Ip, Transport},
+    peer::{Call, DetourMessage, Loss, Orphan},
+};
 
-use super::{Gateway, GatewaySink, detours::DetourMessage, inquiries::Loss};
+use super::{Gateway, GatewaySink};
 use crate::{
     DropReason,
     conntrack::DATAGRAM_IDLE,
@@ -26,31 +28,15 @@ const MAX_ORPHANS: usize = 1 << 20;
 /// Between two sweeps, and between two words that one flow is taken over.
 const PAUSE: Millis = Millis(1_000);
 
-#[derive(Clone, Copy, Debug, Schema)]
-#[schema(skip_unknown)]
-pub(super) struct Orphan {
-    #[schema(1)]
-    call: Call,
-    /// The only port that gets its answers.
-    #[schema(2)]
-    port: ObjectRef,
-    #[schema(3)]
-    lasts: Millis,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(skip_unknown)]
-struct Call {
-    #[schema(1)]
-    public: SocketAddrV4,
-    #[schema(2)]
-    remote: SocketAddrV4,
-    #[schema(3)]
-    protocol: u8,
-}
-
-impl Call {
+trait CallExt: Sized {
     /// The one that a datagram from a VM belongs to.
+    fn of(packet: Ip<&[u8]>) -> Option<Self>;
+
+    /// Peers that both use one port, as VPNs do, or none, call whoever has the address.
+    fn has_caller(self) -> bool;
+}
+
+impl CallExt for Call {
     fn of(packet: Ip<&[u8]>) -> Option<Self> {
         let key = packet.key().ipv4()?;
         let call = Self {
@@ -62,7 +48,6 @@ impl Call {
             .then_some(call)
     }
 
-    /// Peers that both use one port, as VPNs do, or none, call whoever has the address.
     fn has_caller(self) -> bool {
         self.public.port() != self.remote.port()
     }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use meshgate_model::{ClearedEpochs, Epoch, HostId};
+use meshgate_wire::peer::UplinkState;
 
-use super::{
-    Gateway, RestoreState, UplinkState, Withdrawal, health::peering::Silence, queues::millis,
-};
+use super::{Gateway, RestoreState, Withdrawal, health::peering::Silence, queues::millis};
 use crate::DropReason;
 
 impl Gateway {

@@ -1,11 +1,14 @@
 //! What agents tell each other: the payload of a [`Kind::State`](crate::tunnel::Kind::State) packet.
 //!
 //! The tunnel header authenticates a [`Message`] and names its port. Agents share no clock, so times travel as ages.
-//! Each protocol has a file for the parts of its messages. `docs/schema.proto` has the encoding.
+//! Each protocol has a file for the parts of its messages. Between themselves, gateways send a [`DetourMessage`] or a [`PeeringMessage`].
+//! `docs/schema.proto` has the encoding.
 
 #![allow(missing_docs, reason = "a field has a comment only where its name does not say enough")]
 
 mod balancer;
+mod detours;
+mod gateway_health;
 mod moves;
 mod nat_record;
 mod shared_limits;
@@ -14,6 +17,8 @@ mod time;
 use std::net::IpAddr;
 
 pub use balancer::*;
+pub use detours::*;
+pub use gateway_health::*;
 use meshgate_model::{AddressClaim, Generation, HostRef, Id, Mac};
 use meshgate_schema::Schema;
 pub use moves::*;

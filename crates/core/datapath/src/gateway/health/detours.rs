@@ -6,9 +6,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 
-use meshgate_model::{HostId, HostRef, TenantId};
-use meshgate_schema::Schema;
-use meshgate_wire::tunnel::{Header, Kind};
+use meshgate_model::{HostId, HostRef};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -46,47 +44,6 @@ pub(in crate::gateway) const MAX_SOUGHT: usize = 100;
 
 /// More silent hosts than that take turns, but each is sought within so many rounds, or its detour would lapse.
 const SEEK_ROUNDS: usize = 3;
-
-/// The payload of a state message between gateways.
-#[derive(Clone, Debug, Schema)]
-#[schema(skip_unknown)]
-pub(in crate::gateway) enum DetourMessage {
-    /// Which of these hosts does the receiver reach?
-    #[schema(1)]
-    Seek {
-        #[schema(1)]
-        hosts: Vec<HostId>,
-    },
-    #[schema(2)]
-    Offer {
-        #[schema(1)]
-        hosts: Vec<HostId>,
-    },
-    #[schema(3)]
-    Orphans(crate::gateway::inquiries::Page),
-    #[schema(20)]
-    AskOrphans(crate::gateway::inquiries::Loss),
-    #[schema(21)]
-    Adopted(crate::gateway::orphans::Orphan),
-    /// The report of a host that misses some gateway.
-    #[schema(4)]
-    LimitUse {
-        #[schema(1)]
-        tenant: TenantId,
-        #[schema(2)]
-        host: HostId,
-        #[schema(3)]
-        report: Option<meshgate_wire::peer::LimitUse>,
-    },
-    #[schema(unknown)]
-    Unknown,
-}
-
-impl DetourMessage {
-    pub fn header() -> Header {
-        Header { kind: Kind::State, tenant: TenantId::FLEET, ..Header::default() }
-    }
-}
 
 #[derive(Debug)]
 struct Path {

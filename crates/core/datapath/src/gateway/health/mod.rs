@@ -17,11 +17,11 @@ mod stop;
 use std::time::Duration;
 
 use meshgate_model::HostId;
-use meshgate_schema::Schema;
+pub use meshgate_wire::peer::UplinkState;
+use meshgate_wire::peer::{HealthReport, Position, Reach};
 
 pub use self::stop::PlannedStop;
-use self::{panel::Reach, peering::Silence};
-use super::position::Position;
+use self::{panel::ReachExt, peering::Silence};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -53,33 +53,12 @@ const NOTICE_INTERVAL: Duration = ms(100);
 /// Hosts whose ids are this far apart share their turn for a notice.
 const NOTICE_SLOTS: usize = 8_192;
 
-/// What the gateway's machine shows of its way to the outside.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(closed)]
-pub enum UplinkState {
-    /// Nothing is checked.
-    #[default]
-    #[schema(1)]
-    Unchecked,
-    /// It has a route to the outside, and its next hop answers.
-    #[schema(2)]
-    Up,
-    /// It has had no default route since it started, which may be by design.
-    #[schema(3)]
-    NoDefaultRoute,
-    /// Its next hop does not answer ARP. A router that is merely busy may do that to all gateways.
-    #[schema(4)]
-    NextHopSilent,
-    /// Its TUN device is down, or the public pool is not routed into that, so it can carry nothing.
-    #[schema(5)]
-    Down,
-    /// It has lost its way to the outside. Other routes, as to peering partners, may still work.
-    #[schema(6)]
-    RouteLost,
+trait UplinkStateExt: Sized {
+    /// The higher, the more of the outside it is likely to reach.
+    fn rank(self) -> u8;
 }
 
-impl UplinkState {
-    /// The higher, the more of the outside it is likely to reach.
+impl UplinkStateExt for UplinkState {
     fn rank(self) -> u8 {
         match self {
             Self::Down => 0,
@@ -139,32 +118,15 @@ impl Doubts {
     }
 }
 
-/// What a gateway says of itself in reply to a probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub(super) struct HealthReport {
-    #[schema(1)]
-    in_service: bool,
-    #[schema(2)]
-    uplink: UplinkState,
-    /// For how many rounds of probes it has heard no host.
-    #[schema(3)]
-    silent_rounds: u32,
-    #[schema(4)]
-    position: Position,
-    /// Since its relay last spoke.
-    #[schema(5)]
-    silence: Duration,
-    /// Since its config was last known to be current.
-    #[schema(6)]
-    age: Duration,
-    #[schema(7)]
-    reach: Option<Reach>,
-}
-
-impl HealthReport {
+trait HealthReportExt: Sized {
     /// Why a gateway in this state should leave its traffic to `other`, if it should. Two gateways
     /// never both give way to each other.
+    fn gives_way_to(&self, other: &Self) -> Option<Withdrawal>;
+
+    fn has_older_config_than(&self, other: &Self) -> Option<Withdrawal>;
+}
+
+impl HealthReportExt for HealthReport {
     fn gives_way_to(&self, other: &Self) -> Option<Withdrawal> {
         if !other.in_service || other.uplink == UplinkState::Down {
             return None;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use meshgate_model::{HostId, HostRef, SplitMix};
-use meshgate_schema::Schema;
+use meshgate_wire::peer::Reach;
 
 const PANEL_HOSTS: usize = 16;
 
@@ -28,31 +28,25 @@ const LOSS_RATIO: u32 = 5;
 /// The loss that a gateway reports falls by this factor in each round at most, so that it does not flap.
 const LOSS_DECAY: f32 = 0.97;
 
-/// What the probes show.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub(in crate::gateway) struct Reach {
-    /// How many hosts of the panel it reaches, and how many of those it has just heard.
-    #[schema(1)]
-    reached: u32,
-    #[schema(2)]
-    just_heard: u32,
-    /// Of the probes to those.
-    #[schema(3)]
-    pub lost_percent: u32,
+pub(in crate::gateway) trait ReachExt: Sized {
+    /// Hosts that one gateway alone has lost are left to [detours](super::detours), unless they are the most.
+    fn is_far_less_than(&self, other: Self) -> bool;
+
+    fn loses_far_more_than(self, other: Self) -> bool;
+
+    fn is_lossy(&self) -> bool;
 }
 
-impl Reach {
-    /// Hosts that one gateway alone has lost are left to [detours](super::detours), unless they are the most.
-    pub fn is_far_less_than(self, other: Self) -> bool {
+impl ReachExt for Reach {
+    fn is_far_less_than(&self, other: Self) -> bool {
         2 * self.reached < other.just_heard
     }
 
-    pub fn loses_far_more_than(self, other: Self) -> bool {
+    fn loses_far_more_than(self, other: Self) -> bool {
         self.is_lossy() && other.lost_percent * LOSS_RATIO < self.lost_percent
     }
 
-    pub fn is_lossy(self) -> bool {
+    fn is_lossy(&self) -> bool {
         self.lost_percent >= LOSSY_PERCENT
     }
 }

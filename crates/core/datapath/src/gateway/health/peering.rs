@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 
-use meshgate_model::{Epoch, HostId, HostRef};
-use meshgate_schema::Schema;
+use meshgate_model::{HostId, HostRef};
+use meshgate_wire::peer::{PeerReport, PeerRequest};
 
-use super::{HealthReport, panel::Panel, slowness::Load};
+use super::panel::Panel;
 
 const ROUND: Duration = Duration::from_millis(100);
 
@@ -24,57 +24,6 @@ const MISSED_AFTER: Duration = Duration::from_secs(1);
 
 /// How many further hosts a round tries, while the one that last answered does not.
 const HOSTS_PER_ROUND: usize = 8;
-
-#[derive(Clone, Copy, Debug, Schema)]
-#[schema(skip_unknown)]
-pub(in crate::gateway) struct PeerRequest {
-    /// Tells this process's requests from those of an earlier one, which had another clock.
-    #[schema(1)]
-    pub(super) nonce: u64,
-    #[schema(2)]
-    pub sent: Duration,
-    /// Counts the probes to one host of the [`Panel`]. It is zero in any other.
-    #[schema(3)]
-    pub number: u64,
-}
-
-/// What a gateway says of itself.
-#[derive(Clone, Copy, Debug, Schema)]
-#[schema(skip_unknown, reserved(2, 3, 7, 8, 9, 10))]
-pub(in crate::gateway) struct PeerReport {
-    #[schema(1)]
-    pub request: PeerRequest,
-    /// Nobody uses it, but release 0.4.0 refuses a report without it.
-    #[schema(4)]
-    restore: (Epoch, Standing),
-    #[schema(5)]
-    pub health: HealthReport,
-    #[schema(6)]
-    pub load: Load,
-    /// See [`HoldDown::held_back`](crate::gateway::hold_down::HoldDown::held_back).
-    #[schema(11)]
-    pub held_back: Option<(Epoch, u32)>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Schema)]
-#[schema(skip_unknown, reserved(1, 2))]
-struct Standing {}
-
-impl PeerReport {
-    pub fn new(request: PeerRequest, health: HealthReport, load: Load) -> Self {
-        Self { request, health, load, restore: Default::default(), held_back: None }
-    }
-}
-
-/// The payload of a probe with the mark [`ProbeOf::Gateway`](meshgate_wire::tunnel::ProbeOf::Gateway).
-#[derive(Clone, Debug, Schema)]
-#[schema(skip_unknown, reserved(1001, 1002, 1003, 1004))]
-pub(in crate::gateway) enum PeeringMessage {
-    #[schema(1)]
-    Request(PeerRequest),
-    #[schema(2)]
-    Report(PeerReport),
-}
 
 /// For how many rounds the gateway has heard nothing. Rounds are counted, and not time, so that one
 /// which was itself paused does not blame the network.
@@ -198,7 +147,7 @@ impl Peering {
 mod tests {
     use super::*;
     use crate::gateway::health::Health;
-    use crate::gateway::position::Position;
+    use meshgate_wire::peer::{Load, Position};
 
     #[test]
     fn a_report_counts_only_if_this_process_has_lately_asked_for_it() {

@@ -6,14 +6,11 @@ use meshgate_model::{Generation, HostId, HostRef, Id, TenantId};
 use meshgate_schema::Message;
 use meshgate_wire::{
     packet::ETHERNET_BYTES,
+    peer::{DetourMessage, HealthReport, PeerReport, PeerRequest, PeeringMessage, UplinkState},
     tunnel::{End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys},
 };
 
-use super::{
-    Doubts, HealthReport, UplinkState,
-    detours::{DetourMessage, MAX_SOUGHT},
-    peering::{PeerReport, PeerRequest, PeeringMessage},
-};
+use super::{Doubts, detours::MAX_SOUGHT, panel::ReachExt};
 use crate::{
     Counter, DropReason,
     gateway::{Gateway, GatewaySink, queues::millis},

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meshgate_schema::Schema;
+use meshgate_wire::peer::Load;
 
 /// A round of probes is late if most of its packets waited this long.
 const LONG_WAIT: Duration = Duration::from_millis(4);
@@ -20,17 +20,6 @@ const LATE_ROUNDS: u32 = 4;
 /// Without traffic it cannot tell whether it has recovered. So it tries again after a pause, which
 /// doubles each time that it turns out to be slow still.
 const PAUSE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(160));
-
-/// What a gateway tells the others of its load.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub(in crate::gateway) struct Load {
-    /// Whether it invites traffic, and its packets do not wait.
-    #[schema(1)]
-    pub has_room: bool,
-    #[schema(2)]
-    packets_per_s: u32,
-}
 
 #[derive(Debug, Default)]
 pub(in crate::gateway) struct Slowness {
