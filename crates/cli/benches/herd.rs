@@ -48,7 +48,7 @@ enum Herd {
     Empty,
     /// The same for agents of release 0.4.0, which must be sent a tenant whole.
     EmptyAndOld,
-    /// They connect with the tenant, and list its objects.
+    /// They connect with the tenant, and list its objects. A hello has room for about 87,000.
     Restarted,
 }
 
@@ -61,7 +61,7 @@ async fn main() -> ExitCode {
         "vms,herd,others_median_ms,others_slowest_ms,served_s,herd_silence_ms,relay_s,relay_mib"
     );
     let mut slowest = Duration::ZERO;
-    for vms in if given.is_empty() { vec![13_500, 135_000] } else { given } {
+    for vms in if given.is_empty() { vec![13_500, 80_000, 135_000] } else { given } {
         slowest = slowest.max(measure(vms).await);
     }
     ExitCode::from(u8::from(slowest > TARGET))
@@ -238,7 +238,9 @@ fn follow(
     });
     let mut light = Follower::default();
     light.advance(&Batch { updates: updates.collect(), ..Batch::default() });
-    let resume = Resume { takes_parts: reads != Reads::WholeBatches, ..resume };
+    // What a relay of an earlier release has sent would count as outdated.
+    let resume =
+        Resume { takes_parts: reads != Reads::WholeBatches, outdated: Vec::new(), ..resume };
     let mut greeting = Vec::new();
     put_message(&mut greeting, &FromAgent::Relays { addresses: vec![relay] });
     put_message(&mut greeting, &FromAgent::Hello { formats, resume });

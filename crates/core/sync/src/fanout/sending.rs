@@ -30,8 +30,16 @@ impl Fanout {
     pub(super) fn begin_following(&mut self, stream: StreamId, id: TenantId, backlog: Backlog) {
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         match subscriber.begin_load(&self.catalog, id, backlog) {
-            true => self.queues.push((Priority::Load, id), stream),
+            true => self.enqueue_load(id, stream),
             false => subscriber.mark_dirty(id, backlog),
+        }
+    }
+
+    /// Every tenant needs the gateways, so they do not wait for a herd of hosts.
+    fn enqueue_load(&mut self, tenant: TenantId, stream: StreamId) {
+        match self.gateways.contains(&stream) {
+            true => self.queues.push_front((Priority::Load, tenant), stream),
+            false => self.queues.push((Priority::Load, tenant), stream),
         }
     }
 
@@ -116,7 +124,7 @@ impl Fanout {
             match (goes_on, subscriber.is_running) {
                 (true, _) => self.queues.push_front(line, stream),
                 (false, true) => self.queues.push((Priority::Join, tenant), stream),
-                (false, false) => self.queues.push((Priority::Load, TenantId::FLEET), stream),
+                (false, false) => self.enqueue_load(TenantId::FLEET, stream),
             }
         }
     }

@@ -146,6 +146,15 @@ fn a_smaller_tenant_does_not_wait_behind_the_herd_of_a_larger() {
     assert!(bytes_until_applied(&mut rig, medium, HERD.end - 1..HERD.end) < 8 * LONGEST_SEND);
 }
 
+#[test]
+fn a_gateway_does_not_wait_behind_a_herd_of_hosts() {
+    let mut rig = fleet(40);
+    rig.is_stepped = true;
+    place(&mut rig, TENANT, HERD);
+    restart_empty(&mut rig, GATEWAY, false);
+    assert!(bytes_until_applied(&mut rig, TENANT, GATEWAY..GATEWAY + 1) < 2 * 40 * 15_000);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     /// A router of so many routes, or its deletion.
