@@ -1,1 +1,57 @@
 # Relays that stall
+
+**The problem.** On about 95 virtual machines whose hypervisor took cores away for 0.1 to 3 s, one run of 4,000 hosts had 6,466 reconnections with no fault.
+In another, one relay's machine was slow throughout: 3,322 hosts left as called, and 3,730 as going home. They went back to it every few seconds, and were called away again.
+Each time, every edit waited 200 to 300 ms for that relay's hosts, and each move cost a TLS handshake to replace the stream that was left.
+
+A relay that stalls can only be left sooner by leaving it more often. So the aim was to make a move cheap, and to stop going back.
+
+## What was changed
+
+| change | by itself |
+|---|---|
+| A stream that is left stands by again. | In a run on 90 machines, 1,478 moves needed 3 handshakes. At 1,000 changes a second, 8,508 needed 382. Before, each needed one. |
+| A call comes after 60 ms of silence or 120 of lag, and not 120 or 240. The agent waits 10 ms for its own relay once another has answered, and not 60 in all. | In memory, a frozen relay is left within 120 ms. A stall of 60 ms moves nobody. |
+| A called agent takes whichever stream first brings the revision that the call spoke of. | Only a unit test shows it. Before, the old stream could not win for 1.3 s. |
+| An agent that is called from the same relay again stays away for one minute, then two, then four. | In memory, a relay that stalls every 3 s for three minutes costs each of its agents at most 5 moves. |
+| A timer that is over 100 ms late lengthens the relay's time to speak by as much, up to 400 ms, once. | Only a unit test shows it. A relay likewise does not count the rounds in which it could not probe. |
+| An agent that has just started waits for a relay that says it has a line of handshakes. | Only a unit test shows it. |
+| A lost segment is sent again after 20 ms. | See below. |
+| A bystander confirms with the first batch after 600 ms. | In memory, at most twice a second. Before, it confirmed every round, or every ninth edit. |
+
+`benchmarks/stalled-relays/run` stops one of 4 relays every second or two, for 0.1 to 3 s, under 20 edits a second on 100 hosts. Each row is one run on four cores.
+
+| | edits: p50, p99, slowest, ms | moves |
+|---|---|---|
+| any relay, 0.4.0 | 18; 221; 275 | 408 |
+| any relay, now | 22; 141; 237 | 495 |
+| always the same relay, 0.4.0 | 23; 212; 271 | 196 |
+| always the same relay, now | 35; 207; **414** | 137 |
+
+These are weak evidence: other work came to share those cores, and the machine's load rose from about 70 to 1,000 during these four runs. After their first two standby streams, the new agents dialled nothing.
+
+**There are still crowds.** The 1,478 moves above came from two relays, whose machines lost up to 0.7 and 2.2 of their 4 cores for a second. There are more moves than before for the same stalls,
+since shorter ones count. When most relays stall now and then, those that relapse also lose their agents for minutes, and the others carry more.
+
+## Lost segments
+
+Those machines lost one packet in a thousand, so about four of 4,000 hosts lost the segment of *every* edit. On a quiet stream nothing follows that would show the loss, and Linux waits 200 ms.
+
+- *Send again when no confirmation comes.* Hosts would have to confirm every edit, which adds half to the packets. TCP would also still deliver in order.
+- *A tail loss probe.* With one segment in flight, Linux adds the same 200 ms for a delayed acknowledgement.
+- *Lower the least timeout,* with `TCP_RTO_MIN_US`. Chosen. It is set at both ends, since it also bounds the delay of acknowledgements. It needs Linux 6.15; older kernels can set it on a route.
+
+With it, and with other changes, the last host had an edit after 68 ms at the median, and 90% after 32. An earlier run on other machines had 405 and 67.
+
+## Not built
+
+- **Following two relays at once.** A delta from tombstones can be applied to any version between its two ends, so an agent could take the first of two. It would double every relay's sends, and its link is the limit already.
+- **Commits from a peer, or from another member of the store.** Relays watch the leader, so one that lags is slow itself or has a slow link. Its hosts would still be behind that.
+- **A relay that says that it has stalled lately,** so that nobody goes home to it. I wrote that first, and dropped it before it ran. It sees only stalls of its own thread, and the slow machine's trouble was mostly in its tunnel.
+- **Fewer bytes.** Of the 103 kB of control traffic for each write, each host gets 26 bytes. Most of that is placement, which every host of a tenant is sent.
+- **One read for each batch, and not two.** A short read shows that the socket is empty, but not that the stream has ended too. That would trade a microsecond for a missed death.
+
+## What is left
+
+A relay takes 8 ms for its 500 sends, one system call each. From 90% of the hosts to the last is still 60% of an edit's time.
+An agent whose own link is held up while its timers run on time cannot tell that from dead relays and filtered UDP, so it still races streams after 1.7 s.
