@@ -123,7 +123,8 @@ async fn measure(
         let ms = |share: f64| {
             times.get((times.len() as f64 * share) as usize).map(Duration::as_secs_f64)
         };
-        let [p50, p90, p99, max] = [0.5, 0.9, 0.99, 0.999_999].map(|it| ms(it).unwrap_or_default() * 1e3);
+        let [p50, p90, p99, max] =
+            [0.5, 0.9, 0.99, 0.999_999].map(|it| ms(it).unwrap_or_default() * 1e3);
         let rate = times.len() as f64 / (seconds - WARM_UP.as_secs_f64());
         let throttled = all().filter(|it| it.1 == 429).count();
         let failed = all().count() - times.len() - throttled;

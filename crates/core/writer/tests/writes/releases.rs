@@ -18,6 +18,12 @@ fn hear(rig: &mut Rig, hosts: &[&str]) {
 }
 
 fn hear_with(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
+    report(rig, hosts, physical_network);
+    rig.keep_up();
+}
+
+/// The same, without the upkeep that follows.
+fn report(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
     rig.feed(0);
     let (at, mut devices) = (rig.store.revision, Devices::default());
     devices.physical_networks = vec![(physical_network.to_owned(), "eth1".to_owned())].into();
@@ -33,7 +39,6 @@ fn hear_with(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
     };
     rig.servers[0].cache.on_progress(0, &progress, rig.now);
     rig.pass(1000);
-    rig.keep_up();
 }
 
 fn start() -> Rig {
@@ -1163,4 +1168,32 @@ fn a_mac_stays_with_its_project_until_its_host_has_the_release() {
     delete(rig, "port", &again);
     hear(rig, &BOTH);
     assert_eq!(ask(rig, "green", "mac_address", mac.clone()).0, 201);
+}
+
+#[test]
+fn releases_are_swept_in_small_transactions_although_their_addresses_are_released_again() {
+    let mut rig = start();
+    let (network, _) = rig.routed_network("a");
+    let vms = Vec::from_iter((0..200).map(|_| vm(&mut rig, "a", &network)));
+    vms.iter().for_each(|(made, _)| delete(&mut rig, "port", made));
+    let count =
+        |rig: &Rig| rig.store.globals.keys().filter(|it| it.starts_with("release/")).count();
+    report(&mut rig, &BOTH, "cable");
+    assert_eq!(count(&rig), 400);
+    let upkeep = rig.servers[0].cache.upkeep();
+
+    let again = json!({"network_id": network, "binding:host_id": "host-0", "fixed_ips": [{"ip_address": vms[0].1}]});
+    let again = rig.call("admin", "POST", "ports", json!({"port": again}));
+    delete(&mut rig, "port", &again);
+    rig.feed(0);
+    for made in upkeep {
+        let Some(due) = rig.servers[0].cache.view().still_due(made.clone()) else { continue };
+        assert!(due.global_guards.len() <= 64);
+        assert!(matches!(rig.store.commit(&due), Outcome::Saved(_)));
+        rig.feed(0);
+        assert!(
+            made.global_guards.is_empty() || rig.servers[0].cache.view().still_due(made).is_none()
+        );
+    }
+    assert_eq!(count(&rig), 2, "the last port's address and MAC");
 }

@@ -217,10 +217,7 @@ impl Follower {
     fn keep_up(&mut self) {
         while self.upkeep.try_join_next().is_some() {}
         if self.is_open && self.upkeep.is_empty() {
-            for transaction in self.cache.upkeep() {
-                let engine = self.engine.clone();
-                self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
-            }
+            self.upkeep.spawn(self.engine.clone().send_upkeep(self.cache.upkeep()));
         }
         let view = self.cache.view();
         if let Some(lost) = view.lost_epoch().filter(|_| self.engine.store.why_closed().is_none()) {

@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meshgate_model::{Outcome, TenantId, Transaction};
+use futures_util::{StreamExt, stream};
+use meshgate_model::{Outcome, Refusal, TenantId, Transaction};
 use meshgate_writer::GroupCommit;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::{
     sync::{Semaphore, oneshot},
     task::JoinSet,
@@ -17,6 +19,8 @@ use super::Engine;
 const SLOTS: usize = 4;
 /// They gather for no longer than this, so that a stuck transaction holds up no other.
 const GATHER_TIME: Duration = Duration::from_millis(5);
+
+const UPKEEP_AT_ONCE: usize = 2;
 
 type Member = (Transaction, oneshot::Sender<Outcome>);
 
@@ -88,6 +92,22 @@ impl Engine {
             } else {
                 let engine = self.clone();
                 tokio::spawn(async move { sender.send(engine.send(&transaction).await) });
+            }
+        }
+    }
+
+    /// Sends a few at a time, so that clients' writes go in between. It gives up if the store does not answer.
+    pub(super) async fn send_upkeep(self: Arc<Self>, mut upkeep: Vec<Transaction>) {
+        // Other servers are at the same work.
+        upkeep.shuffle(&mut rand::rng());
+        let send = |transaction| async {
+            let transaction = self.latest()?.still_due(transaction)?;
+            Some(self.send(&transaction).await)
+        };
+        let mut outcomes = stream::iter(upkeep).map(send).buffer_unordered(UPKEEP_AT_ONCE);
+        while let Some(outcome) = outcomes.next().await {
+            if matches!(outcome, Some(Outcome::Unknown | Outcome::Refused(Refusal::NoMajority))) {
+                return;
             }
         }
     }
