@@ -18,7 +18,7 @@ At 2,000 writes a second one server still took 140 ms, and two took 3.7 s and sa
 ## The turns
 
 `writer/tests/writes/contention.rs` runs the real queues against a model of the delays, in which deciding takes no time. Figures are a write's p50 and p99 in the server, in round trips, with two servers.
-Two is the least possible. The rate is in writes for each round trip.
+Two is the least possible. The rate is in writes for each round trip. Commit 7033aced reads each variant from the environment.
 
 | | at 0.4 | at 5 | at 100 | lost transactions and tickets, at 5 |
 |---|---|---|---|---|
@@ -53,3 +53,21 @@ The window now follows the best of eight transactions, and its least size grows 
 
 A project could have 4,096 writes waiting, for up to 4 s, and each of them then got 503. A burst may still do that. A backlog that stands for half a second is now held to a second's work, of which a project gets half.
 In the scheduler's model, at one and a half times the capacity, no write then waits for a second, and as many are saved.
+
+## The sweep, which the fleet found next
+
+With all of the above, `corvale-churn` on 90 machines held its 1,950 writes a second for 16 s, while their median crept from 42 to 83 ms. Then writes stalled for 1.3 s every few seconds, and the burst ended the run.
+The example `churn` had not shown that, because it deletes nothing.
+
+etcd's log of slow requests named the cause on one machine. A deleted port leaves two releases, and each server swept all finished ones once a second, in one transaction with a guard for each.
+That took 100 to 470 ms for 250 to 1,100 keys on a busy machine, and the store applies nothing else meanwhile. Some sweeps also failed, as one does if any of its addresses is released again, and then the next was larger.
+That these were the fleet's stalls too is likely, but its logs could not show it.
+
+A sweep now has 64 keys, two are in flight, and each drops what has changed just before it leaves. Also, a tenant's connections went to the one thread for busy callers once 16 of its writes were waiting, which at this rate is always. That is now 128.
+These are alternating runs of `corvale-churn` with 300 boots a second on 12 hosts, on four cores of an overloaded machine. The two changes were not timed apart.
+
+| ms | before | after |
+|---|---|---|
+| a write's p50 | 296, 248 | 54, 78 |
+| its p99 | 959, 1,180 | 213, 263 |
+| the longest sweep in the store | 226, 216 | 45, 77 |
