@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_model::{Id, TenantId, TokenBucket, Version};
-use meshgate_wire::packet::{FlowKey, protocol};
+use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport, protocol};
 
 use crate::{
     conntrack::DATAGRAM_IDLE,
@@ -33,13 +33,18 @@ pub enum Entry {
     /// Picked at that time for a flow of datagrams, which no member has claimed since.
     Picked(Id, Time),
     Sought(Search),
+    /// It goes by way of a middlebox, unless one of the members that have yet to answer has it.
+    Diverted {
+        unanswered: u16,
+        asked_at: Time,
+    },
 }
 
 impl Entry {
     pub fn member(self) -> Option<Id> {
         match self {
             Self::Known(id, _) | Self::Held(id, ..) | Self::Picked(id, _) => Some(id),
-            Self::Sought(_) => None,
+            Self::Sought(_) | Self::Diverted { .. } => None,
         }
     }
 }
@@ -56,6 +61,17 @@ pub struct Search {
     /// The numbers of the client's segment.
     pub sequence: Option<u32>,
     pub acknowledgement: Option<u32>,
+}
+
+impl Search {
+    /// For the connection of this packet. Nobody has been asked yet.
+    pub fn of(packet: Ip<&[u8]>) -> Self {
+        let tcp = if let Transport::Tcp(tcp) = packet.transport() { Some(tcp) } else { None };
+        let sequence = tcp.map(|it| it.sequence);
+        let acknowledgement =
+            tcp.filter(|it| it.flags.has(TcpFlags::ACK)).map(|it| it.acknowledgement);
+        Self { likely: None, swept: Id(0), is_resumed: false, sequence, acknowledgement }
+    }
 }
 
 struct Generations {

@@ -2,6 +2,7 @@
 
 mod cache;
 mod datagrams;
+mod diverted;
 mod search;
 
 use std::{net::IpAddr, time::Duration};
@@ -42,6 +43,8 @@ pub(super) struct Front {
     /// That of its floating IP or its VIP's prefix, with its owner.
     pub claim: (Claim, ObjectRef),
     pub balancer: ObjectRef,
+    /// A static route leads its new connections [to a middlebox](diverted).
+    pub is_diverted: bool,
 }
 
 impl Config {
@@ -52,24 +55,30 @@ impl Config {
             IpAddr::V4(_) => self.claims.first_on(address)?,
             IpAddr::V6(_) => self.claims.prefix_with(address)?,
         };
-        let id = self.balancer_of(claim.1, address)?;
-        Some(Front { claim, balancer: ObjectRef { id, ..claim.1 } })
+        let (id, is_diverted) = self.front_of(claim.1, address)?;
+        Some(Front { claim, balancer: ObjectRef { id, ..claim.1 }, is_diverted })
     }
 
-    /// The same, once the port or subnet that owns the address is known.
+    /// The same, once the port or subnet that owns the address is known. `None` if it is diverted.
     #[inline]
     pub(super) fn balancer_of(&self, owner: ObjectRef, address: IpAddr) -> Option<Id> {
+        self.front_of(owner, address).filter(|&(_, is_diverted)| !is_diverted).map(|it| it.0)
+    }
+
+    /// With whether it [is diverted](Front::is_diverted).
+    #[inline]
+    pub(super) fn front_of(&self, owner: ObjectRef, address: IpAddr) -> Option<(Id, bool)> {
+        let topology = || self.topology(owner.tenant);
         let is_reached = |it: &Balancer| match address {
-            IpAddr::V4(_) => {
-                it.port == owner.id
-                    && self.topology(owner.tenant).and_then(|all| all.filter_of(it)).is_none()
-            }
-            IpAddr::V6(_) => {
-                self.topology(owner.tenant).is_some_and(|all| all.leads_to_balancer(it, address))
-            }
+            IpAddr::V4(_) => it.port == owner.id,
+            IpAddr::V6(_) => topology().is_some_and(|all| all.leads_to_balancer(it, address)),
         };
         let mut balancers = self.balancers(owner.tenant)?.with_address(address);
-        balancers.find(|it| is_reached(it.1)).map(|it| it.0)
+        let (id, balancer) = balancers.find(|it| is_reached(it.1))?;
+        Some((
+            id,
+            address.is_ipv4() && topology().and_then(|all| all.filter_of(balancer)).is_some(),
+        ))
     }
 
     fn pool_mut(&mut self, pool: ObjectRef) -> Option<&mut PoolTable> {
@@ -286,18 +295,26 @@ impl Gateway {
         for Waiting { tenant, context: came, bytes, .. } in waiting {
             let result =
                 Ip::parse_bare(&bytes[..]).map_err(|_| DropReason::Malformed).and_then(|packet| {
-                    self.check_front(tenant, packet.destination())?;
-                    self.balance(tenant, packet, (came, now), sink)
+                    match self.check_front(tenant, packet.destination())? {
+                        Front { is_diverted: true, claim: (_, owner), .. } => {
+                            self.divert(owner, packet, now, sink)
+                        }
+                        _ => self.balance(tenant, packet, (came, now), sink),
+                    }
                 });
             self.count(result);
         }
     }
 
     /// Whether that tenant may use a public address for a balancer.
-    pub(super) fn check_front(&self, tenant: TenantId, address: IpAddr) -> Result<(), DropReason> {
+    pub(super) fn check_front(
+        &self,
+        tenant: TenantId,
+        address: IpAddr,
+    ) -> Result<Front, DropReason> {
         let front = self.config.balancer_at(address).filter(|it| it.balancer.tenant == tenant);
-        let (claim, owner) = front.ok_or(DropReason::NotOwner)?.claim;
-        self.hold_down.check_claim(claim, owner)
+        let front @ Front { claim: (claim, owner), .. } = front.ok_or(DropReason::NotOwner)?;
+        self.hold_down.check_claim(claim, owner).map(|()| front)
     }
 
     /// The verdict on a host's packet, if its source is the public address of one of that tenant's balancers.
@@ -308,8 +325,10 @@ impl Gateway {
     ) -> Option<Result<(Claim, ObjectRef), DropReason>> {
         let balancers = self.config.balancers(header.tenant)?;
         let front = self.config.balancer_at(packet.source());
-        let Front { claim: (claim, owner), balancer } =
-            front.filter(|it| it.balancer.tenant == header.tenant)?;
+        // Any other packet from a diverted balancer's address is its middlebox's.
+        let is_direct = member.is_some() && flow_of(packet).protocol == protocol::TCP;
+        let Front { claim: (claim, owner), balancer, is_diverted } = front
+            .filter(|it| it.balancer.tenant == header.tenant && (is_direct || !it.is_diverted))?;
         let (port, request) =
             (ObjectRef { id: header.source.port, ..owner }, flow_of(packet).reversed());
         let check = || {
@@ -332,7 +351,8 @@ impl Gateway {
             policy.topology.mtu(policy.network).ok_or(DropReason::AdminDown)?;
             // Only an IPv6 VIP with a way has a front.
             let via = service.balancer.floating.filter(|it| it.public == request.destination);
-            if via.is_some_and(|it| policy.topology.way_in(it.router, it.private) != WayIn::Plain) {
+            let worst = if is_diverted { WayIn::Diverted } else { WayIn::Plain };
+            if via.is_some_and(|it| policy.topology.way_in(it.router, it.private) > worst) {
                 return Err(DropReason::NoRoute);
             }
             let remote = match service.balancer.keeps_source {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
-    packet::{FlowKey, Ip, TcpFlags, Transport, protocol},
+    packet::{FlowKey, Ip, protocol},
     peer::{Connection, Evidence, Message, Seek},
 };
 
@@ -42,12 +42,7 @@ impl Gateway {
         let tuple = flow_of(packet);
         let pool = self.config.service(tenant, tuple)?.pool;
         let [picked, second] = pool.candidates(&tuple);
-        let tcp = if let Transport::Tcp(tcp) = packet.transport() { Some(tcp) } else { None };
-        let sequence = tcp.map(|it| it.sequence);
-        let acknowledgement =
-            tcp.filter(|it| it.flags.has(TcpFlags::ACK)).map(|it| it.acknowledgement);
-        let mut search =
-            Search { likely: picked, swept: Id(0), is_resumed: false, sequence, acknowledgement };
+        let mut search = Search { likely: picked, ..Search::of(packet) };
         // A search that has found nobody begins again, since an answer may have been lost.
         let goes_on = match self.connections.get(tenant, tuple) {
             Some(Entry::Sought(Search { likely, swept, .. }))
@@ -94,6 +89,9 @@ impl Gateway {
             );
         }
         match self.connections.get(tenant, tuple) {
+            Some(Entry::Diverted { .. }) => {
+                self.hear_of_diverted((tenant, tuple), is_there.then_some(member), now, sink)
+            }
             Some(Entry::Sought(_)) if is_there => {
                 self.connections.set(
                     tenant,
@@ -152,7 +150,7 @@ impl Gateway {
     }
 
     /// Returns whether the member has a host to ask.
-    fn seek(
+    pub(super) fn seek(
         &mut self,
         (tenant, tuple): (TenantId, FlowKey),
         member: Id,

@@ -237,9 +237,23 @@ fn may_carry(view: &View, balancer: &Balancer, flow: &Flow) -> bool {
     let called = flow.original.destination;
     let has_way = match view.tenant.ports.get(flow.peer) {
         Some(client) => check_route(view, client.network(), balancer, called).is_ok(),
-        None => flow.peer != OUTSIDE || view.tenant.way_to_balancer(balancer, called).is_some(),
+        None => flow.peer != OUTSIDE || way_in(view, balancer, flow).is_some(),
     };
     has_way && has_right_source(view, balancer, flow)
+}
+
+/// The router by which a flow from the outside comes to its VIP. An open TCP connection keeps clear of a new route to a middlebox.
+fn way_in(view: &View, balancer: &Balancer, flow: &Flow) -> Option<Id> {
+    let (tenant, called) = (view.tenant, flow.original.destination);
+    tenant.way_to_balancer(balancer, called).or_else(|| {
+        let via = balancer.floating.filter(|it| it.public == called)?;
+        let (start, network) =
+            (Start::Outside(via.router), tenant.ports.get(balancer.port)?.network());
+        let is_open = flow.protocol() == protocol::TCP && flow.proto.has_answered(Side::Vm);
+        let has_old_way =
+            || tenant.has_route_onto(start, via.private, network, |it| it == via.private);
+        (is_open && tenant.filter_of_vip(&via).is_some() && has_old_way()).then_some(via.router)
+    })
 }
 
 fn find<'a>(
@@ -323,8 +337,7 @@ fn check_new(
         check_rules(view, served, (OUTSIDE, key))
     };
     if flow.peer == OUTSIDE {
-        let router =
-            view.tenant.way_to_balancer(balancer, key.destination).ok_or(DropReason::NoRoute)?;
+        let router = way_in(view, balancer, flow).ok_or(DropReason::NoRoute)?;
         // As for any other flow, a new route to its client cuts no open one.
         let is_new = flow.validated >= view.tenant.version;
         if is_new && view.tenant.routes_inside(router, key.source) {

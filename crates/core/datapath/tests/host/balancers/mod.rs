@@ -622,20 +622,39 @@ fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
 
 #[test]
 fn a_connection_to_a_floating_ip_outlasts_a_new_route_to_a_middlebox() {
-    let Site { mut world, .. } = Site::new(false, 1);
-    let filter = world.vm(1, "10.0.0.200");
-    let open = world.connect(Party::Outside, PUBLIC, TCP).unwrap();
-    world.edit(|cloud| {
-        cloud.port(filter).port_security = false;
-        cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
-    });
-    let arrival = match world.send(Party::Outside, &open.request) {
-        Some((receiver, seen)) if receiver == filter.into() => world.send(filter, &seen),
-        other => other,
-    };
-    meshgate_testkit::expect_failure("a-middleboxs-route-ends-balanced-connections", || {
-        assert_eq!(arrival.map(|it| it.0), Some(open.server))
-    });
+    for (keeps_source, dead) in
+        [false, true].into_iter().flat_map(|it| [None, Some(0), Some(1)].map(|dead| (it, dead)))
+    {
+        let Site { mut world, .. } = Site::new(keeps_source, 4);
+        let filter = world.vm(1, "10.0.0.200");
+        let open =
+            Vec::from_iter((0..20).map(|_| world.connect(Party::Outside, PUBLIC, TCP).unwrap()));
+        world.edit(|cloud| {
+            cloud.port(filter).port_security = false;
+            cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+        });
+        let new = Vec::from_iter(
+            (0..20).map(|_| world.packet(Party::Outside, PUBLIC, Kind::tcp("S", 1, 0))),
+        );
+        let is_diverted = |world: &mut World, packet: &Packet| {
+            world.send(Party::Outside, packet).is_some_and(|it| it.0 == filter.into())
+        };
+        for syn in &new {
+            let (receiver, seen) = world.send(Party::Outside, syn).unwrap();
+            assert_eq!(receiver, filter.into());
+            assert_eq!(
+                world.send(filter, &seen.reply(Kind::tcp("SA", 7, 2))).unwrap().1.from,
+                syn.to
+            );
+        }
+        assert!(open.iter().all(|it| world.works(it)));
+
+        // The other gateway has seen no SYN of these.
+        dead.into_iter().for_each(|at: usize| world.gateways[at].is_dead = true);
+        assert!(open.iter().all(|it| world.client_speaks(it)));
+        let mut later = new.iter().map(|it| Packet::new(it.from, it.to, Kind::tcp("A", 2, 8)));
+        assert!(later.all(|it| is_diverted(&mut world, &it)));
+    }
 }
 
 #[test]
