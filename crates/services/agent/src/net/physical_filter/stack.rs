@@ -39,11 +39,12 @@ struct Link {
 }
 
 /// A device and all that lie above it, by their indexes. Each comes after one that it gets frames from.
+/// There are none if it is gone.
 pub(super) fn above(ifindex: u32) -> Option<Vec<(u32, Layer)>> {
     let (links, addresses) = (links()?, addresses()?);
     let (mut found, mut layers) = (vec![ifindex], Vec::new());
     while let Some(&index) = found.get(layers.len()) {
-        let name = links.get(&index)?.name.clone();
+        let Some(name) = links.get(&index).map(|it| it.name.clone()) else { break };
         let addresses = addresses.get(&index).copied().unwrap_or_default();
         let uppers = uppers(&links, index);
         layers.push((index, Layer { name, addresses, carries_others: !uppers.is_empty() }));
