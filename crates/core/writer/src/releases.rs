@@ -165,7 +165,7 @@ pub(crate) fn given_up(
     lost.into_iter().filter_map(release).collect()
 }
 
-/// That of an address which the port has had as its own, or has borrowed.
+/// That of an address which the port has had as its own, or by a pair.
 fn subnet_of<'a>(
     tenant: &'a Tenant,
     port: &meshgate_model::Port,
@@ -175,9 +175,8 @@ fn subnet_of<'a>(
     if let Some(ip) = port.fixed_ips.iter().find(|it| it.address == address) {
         return Some(&tenant.get::<Subnet>(ip.subnet)?.object);
     }
-    let address = port.borrowed.iter().find(|it| **it == address)?;
     let subnets = tenant.find::<Subnet>(Key::Names(port.network, Kind::Subnet));
-    subnets.map(|it| &it.1.object).find(|it| it.cidr.contains(address))
+    subnets.map(|it| &it.1.object).find(|it| it.cidr.contains(&address))
 }
 
 /// What `old` has and `new` lacks.

@@ -192,6 +192,21 @@ fn a_lent_public_address_outlasts_its_quarantine_while_the_borrowers_host_is_cut
 }
 
 #[test]
+fn a_public_virtual_ip_outlasts_its_quarantine_while_its_holders_host_is_cut_off() {
+    let rig = &mut start();
+    let (public, address) = (&rig.public.clone(), &json!("198.18.0.77"));
+    let (_, reserving) = run(rig, port("red", public, Some(address)));
+    let (holder, _) = vm(rig, "red", public);
+    assert_eq!(run(rig, pair(&holder, address)).0, 200);
+    [&holder, &reserving].into_iter().for_each(|it| delete(rig, "port", it));
+    let floating = json!({"project_id": "green", "floating_network_id": public, "floating_ip_address": address});
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        (0..10).for_each(|_| hear(rig, hosts));
+        assert_eq!(run(rig, post("admin", "floatingip", floating.clone())).0, status);
+    }
+}
+
+#[test]
 fn a_ports_public_address_has_its_quarantine_although_every_host_has_the_release() {
     for kind in ["port", "floatingip"] {
         let rig = &mut start();
