@@ -1,5 +1,7 @@
 # Whom a booting port waits for
 
+[A later design](active-for-each-port.md) has replaced this one.
+
 Once the benchmark counted a boot only when its port read `ACTIVE`, boots set the p99 of the whole run.
 The VM's packets worked after about 17 ms, and its status followed 200 ms later, on any size of fleet.
 `ACTIVE` meant that every connected host had applied the binding, and a large tenant's hosts hear of a

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""The resolver in plain use. Cases: namesakes, early, public."""
+"""The resolver in plain use. Cases: namesakes, early, lagging, public."""
 import subprocess
+import threading
 import time
 
 from lab import Incomplete, Lab, dig, main, now, open_socket, resolve, rig, send, sh, types, wait_for
@@ -47,6 +48,35 @@ def early():
             wait_for(ask, 5, 0.01)
             waits.append(round(now() - active, 2))
     return bool(waits), f"{len(waits)} of 20 ACTIVE ports' names got NXDOMAIN, for up to {max(waits, default=0)} s"
+
+
+def lagging():
+    """A host whose guest has just resolved a name hears no relay for a moment. Meanwhile another host's port turns ACTIVE, and the guest asks for its name. The control cuts nothing."""
+    lab = Lab(hosts=2, proxy=True)
+    network = lab.network("red", "172.20.1.0/24")
+    asker, wrong = lab.vm("red", network, "h0", dns_name="asker"), []
+    for number in range(5):
+        port = lab.api.create("red", "port", network_id=network.id)
+        device = f"tap{port['id'][:11]}"
+        sh(f"ip link add new{number} up type veth peer {device} netns h1; ip -n h1 link set {device} up", "hubs")
+        time.sleep(2)
+        if not wait_for(lambda: resolve(open_socket(asker.ns), "asker", 2), 10):
+            raise Incomplete("the guest resolves no name")
+        began = now()
+        heal = (lambda: None) if rig.CONTROL else lab.cloud.cut("h0", lab.cloud.relays).end
+        lab.edit("port", port["id"], dns_name=f"vm{number}", **{"binding:host_id": "h1"})
+        if not wait_for(lambda: lab.api.must("GET", f"/ports/{port['id']}")["port"]["status"] == "ACTIVE", 10, 0.001):
+            raise Incomplete("a port did not turn ACTIVE")
+        healer = threading.Timer(0.05, heal)
+        healer.start()
+        got = resolve(open_socket(asker.ns), f"vm{number}", 3)
+        # A host that has heard no relay for longer may answer from what it has.
+        if got != port["fixed_ips"][0]["ip_address"] and (now() - began < 0.8 or rig.CONTROL):
+            wrong.append(got)
+        healer.join()
+    began = now()
+    missing = resolve(open_socket(asker.ns), "nobody", 3)
+    return wrong or missing != "", f"wrong answers for 5 ACTIVE ports: {wrong}; a name that no port has got {missing!r} in {now() - began:.3f} s"
 
 
 def public():
