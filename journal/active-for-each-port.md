@@ -75,6 +75,10 @@ So **a first call to a reused address is still lost if its sender lacks the dele
 
 The control was the worst of those after the change, so what is left is the machine's noise.
 
+With one slow gateway of 16 and no slow host, `ACTIVE` was read after 29 ms at the median and 393 at p99. All boots' p99 stayed at 943 ms, against 1,070 for 0.4.0, probably because their probes still pass that gateway.
+
+Two runs with 300 and 80 reused addresses a second were invalid: other work had the same four cores, and boots took over 2 s. First tries once `ACTIVE` were 97% and 88%. I have no such run of 0.4.0.
+
 When the zone of the store's leader was cut off, the slowest `ACTIVE` in the other zones took 728 ms. The write itself took 587 of them, for the election. 0.4.0 took 2,834 to 3,108 ms, on a fleet three times as large.
 
 `corvale` at the full load, with 4,000 hosts on about 100 machines. The two runs had different machines, and the second has other changes too. Times are p50 and p99 in ms since the boot was due.
