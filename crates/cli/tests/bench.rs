@@ -159,11 +159,13 @@ fn members_make_the_changes_and_meet_their_limits() {
             assert_eq!(report["violations"][violation], 0, "{said}");
         }
         assert_eq!(report["details"]["rejected_writes"], Value::Array(Vec::new()));
-        assert_ne!(report["effect_ms"]["by_kind"]["boot"]["count"], 0, "{said}");
-        report["details"]["unsaved_writes"].to_string()
+        report
     };
-    let unsaved = run("--set churn.vm_boots_per_s=10 --api-flag=--writes-per-second=1");
-    assert!(unsaved.contains("429"), "{unsaved}");
+    let booted = run("")["probed_effect_ms"]["by_kind"]["boot"].take();
+    assert!(booted["count"] != 0 && booted["p50"].as_f64().unwrap() < 1e12, "{booted}");
+    let limited = run("--set churn.vm_boots_per_s=10 --api-flag=--writes-per-second=1");
+    let unsaved = limited["details"]["unsaved_writes"].to_string();
+    assert!(unsaved.contains("(429 "), "{unsaved}");
 }
 
 #[test]

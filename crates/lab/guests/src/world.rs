@@ -128,6 +128,12 @@ impl World {
         self.shard_map.home(&self.plan, party)
     }
 
+    /// The generator that emulates the call's outside server, if it has one.
+    pub fn outside_of(&self, call: &Call) -> Option<crate::GeneratorIx> {
+        let server = [call.caller, call.callee].into_iter().find(|it| it.vm().is_none())?;
+        Some(self.shard_map.generator_of(self.home(server)))
+    }
+
     /// Numbers a VM's placements, so that a frame can say which one it came from.
     pub fn placement(&self, vm: VmIx, moved_by: ChangeIx) -> u8 {
         self.plan.vm(vm).changes.partition_point(|&change| change <= moved_by) as u8

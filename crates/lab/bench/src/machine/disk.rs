@@ -22,7 +22,7 @@ pub(super) fn bare_sync(folder: &Path) -> io::Result<Micros> {
         let began = Instant::now();
         file.write_all_at(&BLOCK, 0)?;
         file.sync_data()?;
-        Ok(began.elapsed().as_micros() as Micros)
+        Ok(began.elapsed().as_nanos().div_ceil(1000) as Micros)
     };
     let mut times = (0..SYNCS).map(sync).collect::<io::Result<Vec<_>>>()?;
     times.sort_unstable();

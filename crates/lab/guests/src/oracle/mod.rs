@@ -96,12 +96,11 @@ impl Oracle {
 
     /// Notes when and where a violation that has just been counted occurred.
     fn locate(&mut self, violation: Violation, call: &Call, span: Span) {
-        let server = [call.caller, call.callee].into_iter().find(|it| it.vm().is_none());
         self.stats.sightings.add(violation, || Sighting {
             from: span.from.max(0) as u64,
             until: span.until.max(0) as u64,
             agents: self.facts.hosts(call, span).to_vec(),
-            outside: server.map(|it| self.world.shard_map.generator_of(self.world.home(it))),
+            outside: self.world.outside_of(call),
             needs_gateway: call.needs_gateway(),
         });
     }

@@ -403,6 +403,7 @@ impl Shard {
             overtaken: overtaken && effect.is_none() || !opens && is_deaf || is_stopped,
             sent_at: micros(started),
             saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),
+            outside: self.world.outside_of(&prober.call),
             decider: self.decider(id.change, &prober.call, started),
             proved_new_at: answered.into_iter().min().filter(|_| opens).map(micros),
             proved_old_at: sent.into_iter().max().filter(|_| !opens).map(micros),

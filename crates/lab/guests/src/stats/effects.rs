@@ -6,6 +6,7 @@ use meshgate_workload::{ChangeIx, HostIx, Micros, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::{Findings, Stats, Violation};
+use crate::GeneratorIx;
 
 /// What one prober saw of one change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct ProbeResult {
     pub sent_at: Micros,
     /// When it was acknowledged.
     pub saved_at: Option<Micros>,
+    /// The generator that emulated its outside server, if it had one.
+    pub outside: Option<GeneratorIx>,
     /// The one agent whose version decided these probes.
     pub decider: Option<HostIx>,
     /// When an answer proved that the decider had the change.

@@ -192,9 +192,12 @@ impl<'a> Courses<'a> {
         let home_at = |at| fleet.home(plan.host_at(change.action.vm()?, at)?);
         match (sample.last, sample.probed) {
             (Evidence::Probes, Some((effect, _))) => {
-                let Way { mut machines, by_gateway, .. } = self.way(&effect.slowest);
+                let Way { mut machines, by_gateway, gateway, .. } = self.way(&effect.slowest);
                 machines.extend(home_at(change.at));
-                if by_gateway {
+                machines.extend(
+                    effect.slowest.outside.map(|it| it as usize).into_iter().chain(gateway),
+                );
+                if by_gateway && gateway.is_none() {
                     machines.extend(fleet.those(|it| it.size.gateways > 0));
                 }
                 (if by_gateway { "a probe by a gateway" } else { "a probe between VMs" }, machines)
