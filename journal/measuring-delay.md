@@ -38,7 +38,10 @@ The pace itself was left alone. More probes lengthen the queues that they wait i
 
 ## Places and threads
 
-- Reads and writes now have 8,192 places each, so polls cannot keep a write waiting, and a server's own queue fills first.
+- **8,192 places each for reads and writes were a mistake.** They were meant to let a server's own queue fill first. But each call takes a connection, and when 20,000 ports came on 85 machines, 4,233 writes of one second ended as unknown,
+  and the slowest 1% of the writes spent 8.4 s outside the server. The coordinator's pings stayed under 115 ms, so its machine was running. It seems to have run out of files: one reading of `/proc/stat` came back empty, which showed as 73 stolen cores.
+- Writes now have 2,048 places and reads 512. One tenant gets half of the former, and the polls of untimed boots a quarter of the latter, so neither a storm nor its polls keep a small tenant or a timed read waiting.
+  This has not been run on many machines. HTTP/2 would need far fewer connections, but a server moves a whole connection to its slow threads for one busy project, which would change what small tenants measure.
 - The guests' threads were counted from the traffic alone, which gave `corvale-churn` at 2,000 connections a second one thread where it needs six. A timed boot sends about 200 probes, so a timed change now counts as 180 connections.
   The greater of the two figures is used and not their sum, so that `corvale` at 20,000 a second keeps its seven threads.
 - Admins are exempt from rates, so no run had met them. `churn.caller = "member"` does. Each project has connections of its own, since a server moves a busy project's connections to slower threads.
@@ -61,4 +64,5 @@ It cannot foresee a neighbour that wakes later, and it does not move the control
 
 Each machine took the quickest of 32 pings, sent back to back while a hundred others did the same. That left the clocks 10 to 18 ms apart at worst, which is as long as several phases.
 Every ping bounds the difference from both sides, so the quickest way there and the quickest way back can come from different pings. They are now spaced, and go on for up to 1.5 s.
-A smaller error also makes `out_of_order` and `logs_contradicted` stricter.
+**That did not help the worst machine:** two runs on 85 and 90 machines still gave 10 and 14 ms. The figure includes how far a clock has drifted by the end, and which of the two it is was not traced. The table now has each machine's.
+A smaller error would also make `out_of_order` and `logs_contradicted` stricter.

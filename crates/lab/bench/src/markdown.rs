@@ -157,6 +157,7 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
         (0..).zip(&report.machines).zip(&breakdown.own_round_trips).collect();
     machines.sort_by(|a, b| b.1.p99.total_cmp(&a.1.p99));
     let rows = machines.into_iter().map(|((index, it), trips)| {
+        let failed = breakdown.failed_pings[index];
         let agents = [(it.hosts, "hosts"), (it.gateways, "gateways")].into_iter();
         let agents = agents.filter(|it| it.0 > 0).map(|(count, role)| format!("{count} {role}"));
         let runs: Vec<_> = it.control.iter().cloned().chain(agents).collect();
@@ -164,6 +165,9 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
             format!("{index} ({}): {}", it.address, runs.join(", ")),
             [trips.p50, trips.p99, trips.max].map(ms).join("; "),
             it.underlay.lost.to_string(),
+            format!("{}; {}", failed.going_out, failed.coming_in),
+            format!("{} of {}", failed.peers, failed.all_peers),
+            ms(breakdown.clock_errors_ms[index]),
             format!("{:.2}; {:.2}", it.stolen_cores, it.stolen_cores_max),
             format!("{:.1}", it.system_busy_cores),
             format!("{:.2}", it.dealt_share),
@@ -171,7 +175,7 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
             summary::percent(it.first_try_share),
         ]
     });
-    let head = "machine|its own bare round trip, ms: p50; p99; max|lost|stolen cores: mean; worst second|busy cores|dealt share|guests' lag: p99|first try";
+    let head = "machine|its own bare round trip, ms: p50; p99; max|lost|over 200 ms: going out; coming in|with peers|clock error, ms|stolen cores: mean; worst second|busy cores|dealt share|guests' lag: p99|first try";
     table(head, rows)
 }
 

@@ -264,6 +264,10 @@ impl ChangeRun<'_> {
             if Instant::now() > api_driver.deadline() {
                 break Micros::MAX;
             }
+            let _place = match self.change.sampled {
+                true => None,
+                false => Some(api_driver.untimed_reads.acquire().await),
+            };
             let (sent_at, request) =
                 (self.clock.now(), Request::get(format!("/v2.0/ports/{port}?fields=status")));
             let (server, outcome) =

@@ -25,13 +25,14 @@ pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
 use meshgate_workload::{Plan, TenantIx, VmIx};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use uuid::Uuid;
 pub(crate) use write_flood::{FloodResult, WriteFlood};
 pub(crate) use writer::Journal;
 
 use self::{
     expected::{ExpectedState, Resource},
-    servers::Servers,
+    servers::{MAX_UNTIMED_READS, MAX_WRITES_OF_TENANT, Servers},
 };
 use crate::clock::Clock;
 
@@ -47,6 +48,9 @@ pub(crate) struct ApiDriver {
     servers: Arc<Servers>,
     /// By tenant. Empty if the admin makes all changes.
     members: Vec<Client>,
+    /// By tenant.
+    write_places: Vec<Semaphore>,
+    untimed_reads: Semaphore,
     public_network: String,
     /// The shared pool of a dual-stack plan.
     subnet_pool: OnceLock<Uuid>,
@@ -69,6 +73,12 @@ impl ApiDriver {
         });
         Self {
             predecessors: predecessors.collect(),
+            write_places: plan
+                .tenants
+                .iter()
+                .map(|_| Semaphore::new(MAX_WRITES_OF_TENANT))
+                .collect(),
+            untimed_reads: Semaphore::new(MAX_UNTIMED_READS),
             plan,
             servers: Servers::watch(admin),
             members,

@@ -11,9 +11,14 @@ use tokio::sync::{Semaphore, watch};
 const CHECK_PAUSE: Duration = Duration::from_millis(200);
 /// A server that takes longer over a page that needs no store is frozen or cut off.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(800);
-/// Writes have so many places, and reads as many of their own. At 1,000 changes a second that is more than
-/// a server keeps waiting. Each takes a connection. Further calls wait, and the wait counts towards their times.
-const MAX_CALLS_AT_ONCE: usize = 8192;
+/// Each call takes a connection, and ten thousand of those would swamp the coordinator and the servers with
+/// handshakes. Further calls wait, and the wait counts towards their times.
+const MAX_WRITES: usize = 2048;
+const MAX_READS: usize = 512;
+/// One tenant's writes leave half of the places to the others.
+pub(super) const MAX_WRITES_OF_TENANT: usize = MAX_WRITES / 2;
+/// So that the polls of boots that are not timed keep no timed one waiting, and slow down with the server.
+pub(super) const MAX_UNTIMED_READS: usize = MAX_READS / 4;
 
 pub(super) struct Servers {
     pub client: Client,
@@ -27,7 +32,7 @@ impl Servers {
     pub fn watch(client: Client) -> Arc<Self> {
         let count = client.urls().len();
         let healthy = watch::Sender::new(vec![true; count]);
-        let [reads, writes] = [MAX_CALLS_AT_ONCE; 2].map(Semaphore::new);
+        let [reads, writes] = [MAX_READS, MAX_WRITES].map(Semaphore::new);
         let servers = Arc::new(Self { client, healthy, reads, writes });
         for server in 0..count {
             tokio::spawn(check(Arc::downgrade(&servers), server));

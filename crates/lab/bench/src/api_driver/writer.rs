@@ -145,11 +145,19 @@ impl ApiDriver {
     async fn settle(&self, write: &Write, policy: WritePolicy<'_>, deadline: Instant) -> Outcome {
         let member = self.members.get(write.tenant as usize).filter(|_| write.is_members);
         let (client, mut doubt) = (member.unwrap_or(&self.servers.client), None);
+        let kind = policy.change.and_then(|change| self.plan.change(change).action.kind());
+        let is_move = kind == Some(ChangeKind::Move);
         for (turn, pause) in pauses().enumerate() {
             let sent = Instant::now();
+            // A move does not wait behind its tenant's storm in the server, and must not here.
+            let place = match is_move {
+                true => None,
+                false => Some(self.write_places[write.tenant as usize].acquire().await),
+            };
             // A tenant's writes go to one server, where they can share a transaction.
             let (server, outcome) =
                 self.servers.attempt_as(client, write.tenant as usize + turn, &write.request).await;
+            drop(place);
             self.note_attempt(write, server, sent, &outcome, policy);
             match outcome {
                 Outcome::Unknown(reason) => doubt = Some(reason),

@@ -30,8 +30,8 @@ pub(crate) struct CoreTime {
 
 impl CoreTime {
     /// Since the machine started.
-    pub fn now(cores: &CpuSet) -> Self {
-        Self::of(cores, &std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    pub fn now(cores: &CpuSet) -> std::io::Result<Self> {
+        Ok(Self::of(cores, &std::fs::read_to_string("/proc/stat")?))
     }
 
     /// From `/proc/stat`, which counts in hundredths.
@@ -71,7 +71,10 @@ impl SystemLoad {
         let (plan, mut readings) = (&site.plan, Vec::new());
         for at in (plan.warm_at..=plan.end_at).step_by(SECOND as usize / READINGS_PER_SECOND) {
             clock.until(at).await;
-            readings.push((clock.now(), CoreTime::now(&site.allowed_cores)));
+            match CoreTime::now(&site.allowed_cores) {
+                Ok(spent) => readings.push((clock.now(), spent)),
+                Err(error) => eprintln!("cannot read /proc/stat: {error}"),
+            }
         }
         Self(readings)
     }

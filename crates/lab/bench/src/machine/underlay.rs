@@ -65,6 +65,8 @@ pub(crate) struct Ping {
     pub left: Micros,
     /// `None` if it was lost.
     pub took: Option<Micros>,
+    /// How much of that was the way to the peer, by the two clocks.
+    pub there: Micros,
 }
 
 pub(super) struct Pinger {
@@ -153,7 +155,7 @@ impl Pinger {
         let nth = self.pings.len() % self.peers.len();
         let (address, peer) = self.peers[nth];
         let _ = self.socket.send_to(&datagram(REQUEST, now, self.pings.len() as i64), address);
-        self.pings.push((due, Ping { peer, left: now, took: None }));
+        self.pings.push((due, Ping { peer, left: now, took: None, there: 0 }));
     }
 
     /// The fillers go to all peers, as a relay's packets would. Its pings have negative numbers.
@@ -171,7 +173,10 @@ impl Pinger {
         let mut datagram = [0; DATAGRAM_BYTES];
         let (_, from) = self.socket.recv_from(&mut datagram)?;
         match std::mem::replace(&mut datagram[8], ANSWER) {
-            REQUEST => return self.socket.send_to(&datagram, from).map(drop),
+            REQUEST => {
+                datagram[17..25].copy_from_slice(&clock.now().to_be_bytes());
+                return self.socket.send_to(&datagram, from).map(drop);
+            }
             ANSWER => {}
             _ => return Ok(()),
         }
@@ -181,7 +186,8 @@ impl Pinger {
         if let Some(train) = self.trains.get_mut(!nth as usize) {
             *train = Some(took);
         } else if let Some((_, ping)) = self.pings.get_mut(nth as usize) {
-            ping.took = Some(took);
+            let turned = datagram[17..].first_chunk().copied().map_or(0, Micros::from_be_bytes);
+            (ping.took, ping.there) = (Some(took), turned.saturating_sub(sent).min(took));
         }
         Ok(())
     }

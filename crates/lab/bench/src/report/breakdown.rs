@@ -21,6 +21,20 @@ pub struct Breakdown {
     pub violations: Vec<LocatedViolations>,
     /// For each machine. Each is the shorter of two with different peers, so a slow peer does not show.
     pub own_round_trips: Vec<Spread>,
+    /// For each machine, as is the next.
+    pub failed_pings: Vec<FailedPings>,
+    /// How far its clock may have been from the coordinator's.
+    pub clock_errors_ms: Vec<f64>,
+}
+
+/// A machine's pings that took 200 ms or more, by the direction that took most of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FailedPings {
+    pub going_out: u64,
+    pub coming_in: u64,
+    /// With how many of its peers a ping was that slow, or lost.
+    pub peers: u64,
+    pub all_peers: u64,
 }
 
 /// What the limit is counted from.

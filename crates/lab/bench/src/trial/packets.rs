@@ -117,7 +117,8 @@ impl Round {
             let counts = running.into_iter().filter_map(|thread| thread.join().ok());
             counts.fold(Counts::new(self.addresses.len()), Counts::plus)
         });
-        let spent = CoreTime::now(&self.cores).since(before);
+        let after = CoreTime::now(&self.cores).ok().zip(before.ok());
+        let spent = after.map(|(after, before)| after.since(before)).unwrap_or_default();
         Counts {
             cores_used: (spent.busy + spent.stolen) / spent.total().max(f64::MIN_POSITIVE),
             ..counts

@@ -1,9 +1,18 @@
 //! What bare packets met at each machine, at each moment.
 
+use std::collections::BTreeSet;
+
 use meshgate_workload::{Micros, SECOND};
 
-use crate::{clock::millis, link::Span, machine::Ping, report::Spread};
+use crate::{
+    clock::millis,
+    link::Span,
+    machine::Ping,
+    report::{FailedPings, Spread},
+};
 
+/// Bare packets have failed once they take as long as a guest waits before it sends again.
+pub(super) const FAILED: Micros = SECOND / 5;
 /// The slowest round trip is kept for each stretch of this length.
 const SLOT: Micros = SECOND / 10;
 /// How far ahead it looks for a ping with another peer, or for one that was answered.
@@ -12,7 +21,7 @@ const MAX_SEARCHED: usize = 2000;
 /// One machine's round trips, whichever end began them.
 #[derive(Default)]
 pub(super) struct RoundTrips {
-    /// In order of leaving. `peer` is the other end.
+    /// In order of leaving. `peer` is the other end, and `there` the way to it.
     pings: Vec<Ping>,
     has_many_peers: bool,
     slowest: Vec<Micros>,
@@ -24,7 +33,8 @@ impl RoundTrips {
         let mut each: Vec<_> = sent.iter().map(|pings| pings.to_vec()).collect();
         for (own, pings) in (0..).zip(sent) {
             for ping in pings.iter().filter(|ping| ping.peer != own) {
-                each[ping.peer as usize].push(Ping { peer: own, ..*ping });
+                let there = ping.took.unwrap_or_default() - ping.there;
+                each[ping.peer as usize].push(Ping { peer: own, there, ..*ping });
             }
         }
         each.into_iter().map(Self::new).collect()
@@ -49,6 +59,20 @@ impl RoundTrips {
 
     pub fn spread(&self) -> Spread {
         Spread::of((0..self.pings.len()).map(|nth| millis(self.starting_with(nth))))
+    }
+
+    pub fn failures(&self) -> FailedPings {
+        let failed = || self.pings.iter().filter(|ping| ping.took.is_none_or(|it| it >= FAILED));
+        let slow = |is_out| {
+            failed().filter(|it| it.took.is_some_and(|all| (2 * it.there > all) == is_out)).count()
+                as u64
+        };
+        FailedPings {
+            going_out: slow(true),
+            coming_in: slow(false),
+            peers: BTreeSet::from_iter(failed().map(|it| it.peer)).len() as u64,
+            all_peers: BTreeSet::from_iter(self.pings.iter().map(|it| it.peer)).len() as u64,
+        }
     }
 
     /// The longest of those in the span.
@@ -85,7 +109,9 @@ mod tests {
         let sent_by = |own: u32| {
             let ping = |nth: u32| {
                 let (peer, left) = ((own + 1 + nth % 3) % 4, Micros::from(nth) * 10_000);
-                Ping { peer, left, took: took([own, peer], left) }
+                let took = took([own, peer], left);
+                // Only what machine 2 sends is ever slow.
+                Ping { peer, left, took, there: took.filter(|_| own == 2).unwrap_or_default() }
             };
             Vec::from_iter((0..300).map(ping))
         };
@@ -100,6 +126,9 @@ mod tests {
         let slowest = |span| Vec::from_iter(trips.iter().map(|it| it.slowest(span)));
         assert_eq!(slowest((0, Micros::MAX)), [100, 100, 500_000, 100]);
         assert_eq!(slowest((0, SECOND / 2)), [100; 4]);
+        let [slow, peer] = [2, 0].map(|it| trips[it].failures());
+        assert_eq!((slow.going_out > 0, slow.coming_in, slow.peers), (true, 0, 3));
+        assert_eq!((peer.going_out, peer.coming_in > 0, peer.peers), (0, true, 1));
         assert_eq!([SECOND / 2, SECOND, 9 * SECOND].map(|at| trips[2].at(at)), [100, 500_000, 0]);
     }
 

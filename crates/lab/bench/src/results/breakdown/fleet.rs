@@ -22,6 +22,7 @@ pub(super) struct Machine {
     pub size: report::Machine,
     pub trips: RoundTrips,
     pub load: SystemLoad,
+    pub clock_error: Micros,
     pub arrivals: AllArrivals,
     cpu: BTreeMap<String, Micros>,
     wake_ups: BTreeMap<String, WakeUps>,
@@ -64,6 +65,7 @@ impl Fleet {
         let machine = |(result, trips): (&mut MachineResult, _)| Machine {
             size: result.size.clone(),
             trips,
+            clock_error: result.clock_error,
             load: take(&mut result.load),
             arrivals: take(&mut result.applies.arrivals),
             cpu: result.cpu.measured.clone(),
@@ -163,7 +165,7 @@ impl Fleet {
             let ping = |nth: u32| {
                 let (peer, left) = ((own + 1 + nth % 4) % 5, Micros::from(nth) * 10_000);
                 let is_slow = [own, peer].contains(&slow) && (400..500).contains(&nth);
-                Ping { peer, left, took: Some(if is_slow { 300_000 } else { 2000 }) }
+                Ping { peer, left, took: Some(if is_slow { 300_000 } else { 2000 }), there: 0 }
             };
             Vec::from_iter((0..1000).map(ping))
         };

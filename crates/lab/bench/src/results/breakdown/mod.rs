@@ -54,6 +54,8 @@ pub(super) fn breakdown(
         cores: fleet.core_shares(),
         programs: fleet.programs(plan),
         violations: violations::locate(plan, fleet, &sightings),
+        failed_pings: fleet.machines.iter().map(|it| it.trips.failures()).collect(),
+        clock_errors_ms: fleet.machines.iter().map(|it| millis(it.clock_error)).collect(),
         own_round_trips: fleet.machines.iter().map(|it| it.trips.spread()).collect(),
     }
 }

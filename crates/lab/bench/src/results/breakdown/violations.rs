@@ -1,17 +1,15 @@
 //! Whether bare packets failed too, where and when a violation occurred. No verdict depends on it.
 
 use meshgate_guests::{Sighting, Sightings, Violation};
-use meshgate_workload::{Micros, Plan, SECOND};
+use meshgate_workload::Plan;
 
-use super::{commonest, fleet::Fleet};
+use super::{bare::FAILED, commonest, fleet::Fleet};
 use crate::{
     clock::{millis, seconds},
     report::{LocatedViolations, Spread},
     results::merge::name_of,
 };
 
-/// Bare packets have failed once they take as long as a guest waits before it sends again.
-const FAILED: Micros = SECOND / 5;
 const EXAMPLES: usize = 5;
 
 pub(super) fn locate(plan: &Plan, fleet: &Fleet, all: &Sightings) -> Vec<LocatedViolations> {
@@ -67,7 +65,7 @@ fn describe(plan: &Plan, fleet: &Fleet, sighting: &Sighting) -> String {
 
 #[cfg(test)]
 mod tests {
-    use meshgate_workload::Spec;
+    use meshgate_workload::{Micros, SECOND, Spec};
 
     use super::*;
 
