@@ -18,16 +18,26 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, what each family costs, and judges for both.
 - [load-balancers](load-balancers.md): who picks a member, how a gateway finds a connection again, and leases for health.
+- [services-ports](services-ports.md): ports of Octavia, Trove, Ironic and SR-IOV, and a VIP that a service borrows.
 - [udp-claims](udp-claims.md): how a balanced UDP flow keeps its member, and where none can.
 
 **The main job**
 
+- [where-the-time-goes](where-the-time-goes.md): the tables of the full load on many machines, and what stands in the way of each target.
+- [the-limit](the-limit.md): how the least possible time of a change is counted.
+- [measuring-delay](measuring-delay.md): what the benchmark adds to a change, and how it deals the load.
+- [stalls](stalls.md): why time in which an agent could not run is no overload.
+- [active-for-each-port](active-for-each-port.md): a port that waits only for its own host and gateways.
+- [herds](herds.md): sharing a relay by bytes while hosts join.
+- [stalling-relays](stalling-relays.md): cheap moves between relays, and relays that relapse.
+- [turns](turns.md): one busy tenant, and several API servers.
+- [reads](reads.md): a linearizable read in one round trip.
 - [baseline](baseline.md): the first whole commit, and its figures.
 - [earlier-figures](earlier-figures.md): the benchmark's runs that later ones have replaced.
 - [figures-0.2.0](figures-0.2.0.md): every benchmark, as last run up to that release.
 - [figures-0.3.0](figures-0.3.0.md): the main job's runs since then, the failures too.
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
-- [active](active.md): whom a booting port waits for before it is `ACTIVE`.
+- [active](active.md): whom a booting port waited for up to 0.4.0.
 - [pacing](pacing.md): why rules and routes now go to every host at once.
 - [boot-storm](boot-storm.md): 1,000 boots at once: the key exchange, an undo log, and why the aim is still missed.
 - [catching-up](catching-up.md): sending an agent only what it lacks, from a relay that has just started.
@@ -67,6 +77,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **Packets**
 
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
+- [owners](owners.md): giving each feature of a host its own state, with the simulator's digests as proof.
 - [host-stages](host-stages.md): verdicts as data, and state machines for ports and migrations.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
 - [flow-key](flow-key.md): one key for both families and every kind of NAT; lookups that do not grow with a tenant.

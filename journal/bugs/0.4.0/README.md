@@ -1,0 +1,13 @@
+# Bugs of release 0.4.0
+
+- [A load balancer served through a router that was down](balancer-passes-a-router-that-is-down.md)
+- [An address that is contested after a restore was checked in seven places](contested-addresses-checked-once.md)
+- [A host's crash lost up to 5 minutes of billed traffic](crash-lost-minutes-of-counts.md)
+- [A VM reached a host's kernel if the flat network's device was in a bridge](flat-device-in-a-bridge.md)
+- [A new route to a middlebox ended a load balancer's open connections](middlebox-route-ended-balanced-connections.md)
+- [A project's DNS queries reached the next holder of its name server's address](name-server-changes-project.md)
+- [One frame was `wrongly_allowed` in a run on 87 machines](one-frame-wrongly-allowed.md)
+- [Any project reached the floating IPs of an external network that it could not see](private-external-network.md)
+- [A public virtual IP went to another project while its holder's host was cut off](public-virtual-ip-changes-project.md)
+- [A switched guest went back to Neutron's bridge when it was stopped and started](switched-guest-returns-to-neutron.md)
+- [A server took an agent that it could not hear for one that was gone](unknown-hosts.md)
