@@ -54,6 +54,20 @@ The window now follows the best of eight transactions, and its least size grows 
 A project could have 4,096 writes waiting, for up to 4 s, and each of them then got 503. A burst may still do that. A backlog that stands for half a second is now held to a second's work, of which a project gets half.
 In the scheduler's model, at one and a half times the capacity, no write then waits for a second, and as many are saved.
 
+## The result
+
+These are runs of `churn` for 3 s with two servers, on four cores of a shared machine. Times are the caller's p50 and p99 in ms, of which three round trips are the least. The builds took turns.
+
+| | 0.4.0 | now |
+|---|---|---|
+| 1,000 writes a second, and an uneven round trip of 10 ms: the largest tenant | 215, 544; 176, 528 | 126, 206; 111, 194; 120, 221 |
+| the other tenants there | 126, 665; 132, 541 | 87, 219; 84, 201; 83, 214 |
+| 200 a second, and 4 ms: the largest tenant | 22, 70; 29, 93 | 21, 54; 21, 53; 18, 47 |
+| one server, 2,000 a second, and 4 ms | 44, 91 | 43, 112 |
+
+Six further runs fell in minutes when other work had taken most of these cores. Their medians were 0.9 to 2.5 s for 0.4.0, and 1.8 and 2.7 s now, and some calls failed under both.
+Four cores cannot show where the limit now lies: the whole cluster fills them at about 2,000 writes a second. The rest is from the model.
+
 ## The sweep, which the fleet found next
 
 With all of the above, `corvale-churn` on 90 machines held its 1,950 writes a second for 16 s, while their median crept from 42 to 83 ms. Then writes stalled for 1.3 s every few seconds, and the burst ended the run.
