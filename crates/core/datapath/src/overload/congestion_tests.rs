@@ -257,3 +257,22 @@ fn a_quiet_sender_sheds_for_a_full_link_only_while_it_is_told_of_that() {
     assert!(shed[3..10].iter().all(|it| it[0] > 800) && shed[17..] == [[0; 2]; 3], "{shed:?}");
     assert!(shed.iter().all(|it| it[1] == 0), "{shed:?}");
 }
+
+/// Its device could carry a hundred times as much, and does so many percent of what it did at first.
+#[test]
+fn a_link_that_is_narrower_than_its_device_is_shed_for_once_a_queue_of_a_second_stands() {
+    let (mut agent, packet, mut ms) = (Agent::new(1, false), datagram(1, 0), 0..);
+    let mut shed = |round_trip, percent| {
+        let is_shed = |&ms: &u64| {
+            note(&mut agent, ms % 4, round_trip, false, ms);
+            let link = LinkUse { rate: 10_000.0, device: [percent; 2], tunnel: [percent; 2] };
+            agent.load.note_link(link, Duration::from_millis(ms));
+            sheds(&mut agent, 1, &packet, Some(ms), ms) && ms % 5_000 >= 4_000
+        };
+        ms.by_ref().take(5_000).filter(is_shed).count()
+    };
+    assert_eq!(shed(900, 100.0), 0, "it may only be slow");
+    assert!(shed(1_100, 100.0) > 900);
+    assert!(shed(300, 90.0) > 900, "it is still full");
+    assert_eq!(shed(300, 50.0), 0, "the delay that is left is not the load's");
+}

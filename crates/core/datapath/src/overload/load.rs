@@ -23,6 +23,9 @@ const TUNNEL_SHARE: f32 = 0.25;
 /// It counts as full for this long after. Shedding overshoots, and leaves the link idle for a second or two.
 const LINK_MEMORY: Duration = Duration::from_secs(3);
 
+/// For how long a link is taken to be as narrow as it was in a jam.
+const JAM_MEMORY: Duration = Duration::from_secs(60);
+
 /// What a worker has used since the last reading.
 #[derive(Clone, Copy, Debug)]
 pub struct CpuUse {
@@ -58,6 +61,10 @@ pub struct Load {
     cpu: PerWorker<Cpu>,
     link_full_until: Duration,
     late_peer: Option<IpAddr>,
+    /// By the latest round trip, a long queue stands on all paths.
+    is_jammed: bool,
+    /// The most that the link has carried in a jam, and until when that counts as its rate.
+    jam: (f32, Duration),
 }
 
 #[derive(Debug, Default)]
@@ -96,15 +103,23 @@ impl Load {
     }
 
     /// Says what that link carries.
+    ///
+    /// Its narrowest part may lie beyond the device, as in a hypervisor. A jam shows how much that carries, though only
+    /// in the lesser direction: the device also counts what it sends into the queue.
     pub fn note_link(&mut self, LinkUse { rate, device, tunnel }: LinkUse, now: Duration) {
+        if self.is_jammed {
+            let before = if now < self.jam.1 { self.jam.0 } else { 0.0 };
+            self.jam = (device[0].min(device[1]).max(before), now + JAM_MEMORY);
+        }
+        let rate = if now < self.jam.1 { rate.min(self.jam.0) } else { rate };
         if (0..2).any(|way| device[way] >= FULL_SHARE * rate && tunnel[way] >= TUNNEL_SHARE * rate)
         {
             self.link_full_until = now + LINK_MEMORY;
         }
     }
 
-    pub(super) fn note_late_peer(&mut self, peer: IpAddr) {
-        self.late_peer = Some(peer);
+    pub(super) fn note_late_peer(&mut self, peer: IpAddr, is_jammed: bool) {
+        (self.late_peer, self.is_jammed) = (Some(peer), is_jammed);
     }
 
     #[inline]
