@@ -14,9 +14,6 @@ use crate::{Options, Role};
 /// With more processes than this on a machine, dozens may wait for each core at once.
 pub(super) const CROWD: usize = 500;
 
-/// More hosts than this outweigh a gateway that is only ten levels above them.
-const OUTWEIGHING: usize = 150;
-
 /// A host that uses no more than this has the least weight.
 const QUIET_CORES: f64 = 0.003;
 
@@ -35,14 +32,13 @@ pub(super) struct Priorities {
 
 impl Priorities {
     pub fn of(options: &Options) -> Self {
-        let processes = options.layout.on_machine(options.machine).count();
-        let (is_crowded, is_large) = (processes > CROWD, options.layout.shape().hosts > CROWD);
-        let is_spread = is_large && !is_crowded;
-        let step = if processes > OUTWEIGHING && !is_spread { 19 } else { 10 };
+        let is_crowded = options.layout.on_machine(options.machine).count() > CROWD;
+        let step = if is_crowded { 19 } else { 10 };
         let own = getpriority_process(None).unwrap_or_default();
         let attempt = thread::spawn(move || setpriority_process(None, own - step).is_ok());
         let first = if attempt.join().unwrap_or(false) { own - step } else { own };
         // On many machines, the hosts must also leave room for whatever carries a machine's traffic.
+        let is_spread = !is_crowded && options.layout.shape().hosts > CROWD;
         Self { first, hosts: if is_spread { NICEST } else { first + step }, is_crowded }
     }
 
