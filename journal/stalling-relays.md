@@ -14,7 +14,7 @@ A relay that stalls can only be left sooner by leaving it more often. So the aim
 | A call comes after 60 ms of silence or 120 of lag, and not 120 or 240. The agent waits 10 ms for its own relay once another has answered, and not 60 in all. | In memory, a frozen relay is left within 120 ms. A stall of 60 ms moves nobody. |
 | A called agent takes whichever stream first brings the revision that the call spoke of. | Only a unit test shows it. Before, the old stream could not win for 1.3 s. |
 | An agent that is called from the same relay again stays away for one minute, then two, then four. | In memory, a relay that stalls every 3 s for three minutes costs each of its agents at most 5 moves. |
-| A timer that is over 100 ms late lengthens the relay's time to speak by as much, up to 400 ms, once. | Only a unit test shows it. A relay likewise does not count the rounds in which it could not probe. |
+| A timer that is over 100 ms late lengthens the relay's time to speak by as much, up to 400 ms, once. | A machine of 12 hosts stood still for 0.5 to 3 s, again and again, and its packets came 0.2 s after it woke. Its agents changed streams 24 times, and 174 with 0.4.0. A relay likewise does not count the rounds in which it could not probe. |
 | An agent that has just started waits for a relay that says it has a line of handshakes. | Only a unit test shows it. |
 | A lost segment is sent again after 20 ms. | See below. |
 | A bystander confirms with the first batch after 600 ms. | In memory, at most twice a second. Before, it confirmed every round, or every ninth edit. |
@@ -30,6 +30,12 @@ A relay that stalls can only be left sooner by leaving it more often. So the aim
 
 These are weak evidence: other work came to share those cores, and the machine's load rose from about 70 to 1,000 during these four runs. After their first two standby streams, the new agents dialled nothing.
 
+Agents of 0.4.0 on new relays, and new agents on relays of 0.4.0, each passed one such run with 24 hosts and no violation.
+
+**A delayed link is not measured.** One control machine's delay wandered between 10 and 300 ms each way. 0.4.0 had no violation in its one run. Both runs of the new build that ended had hundreds of late changes,
+and a third timed out. The one whose log I kept was invalid: all bare round trips took 143 ms at the median, and changes were late before the delay began.
+Calm runs of both builds did not even finish in those minutes. That points at the overloaded machine, but it needs repeating on a quiet one.
+
 **There are still crowds.** The 1,478 moves above came from two relays, whose machines lost up to 0.7 and 2.2 of their 4 cores for a second. There are more moves than before for the same stalls,
 since shorter ones count. When most relays stall now and then, those that relapse also lose their agents for minutes, and the others carry more.
 
@@ -41,7 +47,8 @@ Those machines lost one packet in a thousand, so about four of 4,000 hosts lost 
 - *A tail loss probe.* With one segment in flight, Linux adds the same 200 ms for a delayed acknowledgement.
 - *Lower the least timeout,* with `TCP_RTO_MIN_US`. Chosen. It is set at both ends, since it also bounds the delay of acknowledgements. It needs Linux 6.15; older kernels can set it on a route.
 
-With it, and with other changes, the last host had an edit after 68 ms at the median, and 90% after 32. An earlier run on other machines had 405 and 67.
+With 24 hosts that lost 2% of the segments from their relays, one run of each gave edits a p99 of 127 ms, against 223. The medians were 34 and 21, on a machine that was far over its capacity.
+On many machines, with other changes too, the last host had an edit after 68 ms at the median, and 90% after 32. An earlier run on other machines had 405 and 67.
 
 ## Not built
 
@@ -54,4 +61,5 @@ With it, and with other changes, the last host had an edit after 68 ms at the me
 ## What is left
 
 A relay takes 8 ms for its 500 sends, one system call each. From 90% of the hosts to the last is still 60% of an edit's time.
+A stall that ends just as a timer is due does not make that late, and so is not excused.
 An agent whose own link is held up while its timers run on time cannot tell that from dead relays and filtered UDP, so it still races streams after 1.7 s.
