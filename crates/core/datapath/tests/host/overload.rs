@@ -311,15 +311,21 @@ fn a_starved_agent_stops_shedding_once_its_queue_is_empty() {
 
 #[test]
 fn hosts_leave_a_starved_gateway_for_one_with_room_and_shed_nothing() {
-    let (mut world, inside) = two_vms();
-    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
-    keep_busy(&mut world);
-    for _ in 0..100 {
-        world.wait(50);
-        let oldest = Arrival::after(95 * MS, world.now);
-        world.gateways[1].gateway.note_lag(oldest);
-        assert!(world.works(&outbound));
-        assert!(world.connect(inside.client, "203.0.113.9:53", UDP).is_some());
+    for starved in 0..2 {
+        let (mut world, inside) = two_vms();
+        let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+        keep_busy(&mut world);
+        for _ in 0..100 {
+            world.wait(50);
+            let oldest = Arrival::after(95 * MS, world.now);
+            world.gateways[starved].gateway.note_lag(oldest);
+            for node in &mut world.gateways {
+                node.gateway.on_timer(world.now, &mut node.outputs);
+            }
+            world.settle();
+            assert!(world.works(&outbound));
+            assert!(world.connect(inside.client, "203.0.113.9:53", UDP).is_some());
+        }
     }
 }
 
