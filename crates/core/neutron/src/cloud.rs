@@ -149,6 +149,16 @@ pub trait Cloud: Site {
         self.tenants().iter().flat_map(of).collect()
     }
 
+    /// Who has DHCP tell guests of a server at this address, in all tenants.
+    fn namers_of_server(&self, address: std::net::IpAddr) -> Vec<crate::state::Namer> {
+        let of = |tenant: &Tenant| -> Vec<_> {
+            let ids =
+                tenant.ids(Key::Server(address)).chain(tenant.ids(Key::AbsentServer(address)));
+            ids.map(|id| tenant.namer(id)).collect()
+        };
+        self.tenants().iter().flat_map(of).collect()
+    }
+
     /// The public addresses in this range that some tenant holds. Those that rest are not among them.
     fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr>;
 

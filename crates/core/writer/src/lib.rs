@@ -21,6 +21,7 @@ mod follow;
 mod global;
 mod hold_down;
 mod imports;
+mod named_servers;
 mod nova;
 mod pool;
 mod presence;

@@ -20,7 +20,7 @@ pub(crate) enum Guard {
     Derived,
     /// It makes or follows a copy, which every server compares with its source and [refreshes](crate::sharing::refresh).
     Refresh,
-    /// It reads what never changes, or only words a reply or a refusal. A refusal is decided again on a current view.
+    /// It reads what never changes, or only orders free addresses, or words a reply or a refusal. A refusal is decided again on a current view.
     Needless,
 }
 

@@ -155,9 +155,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
             keys.extend((!subnet.service_types.is_empty()).then_some(Key::Reserved(network)));
-            let next_hops = subnet.object.host_routes.iter().map(|it| it.nexthop);
-            let servers = subnet.object.dns.iter().copied().chain(next_hops);
-            keys.extend(BTreeSet::from_iter(servers.map(Key::Server)));
+            keys.extend(subnet.servers().into_iter().map(Key::Server));
             keys.extend(subnet.shared_origin.map(Key::PartOf));
             for parent in std::iter::once(network).chain(subnet.origin) {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, net::IpAddr};
 
 use ipnet::IpNet;
-use meshgate_model::TenantId;
+use meshgate_model::{Id, TenantId};
 use meshgate_schema::Schema;
 
-use super::{Key, Port, Tenant};
+use super::{Key, Port, Resource, Subnet, Tenant};
 
 /// An address in a port's DHCP options.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
@@ -18,6 +18,15 @@ pub struct NamedServer {
     /// The tenant of the project that had it when it was named, if any had.
     #[schema(2)]
     pub holder: Option<TenantId>,
+}
+
+/// A project whose subnet or port names a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Namer {
+    /// That project's own tenant.
+    pub project: TenantId,
+    /// The tenant that stores the subnet or the port.
+    pub tenant: TenantId,
 }
 
 /// How hard a free address is kept from a project because another names it.
@@ -38,6 +47,14 @@ impl Draw {
             Self::Choosy => &[Key::Server, Key::AbsentServer],
             Self::LastResort => &[Key::Server],
         }
+    }
+}
+
+impl Subnet {
+    /// Its name servers, and the next hops of its host routes.
+    pub(crate) fn servers(&self) -> BTreeSet<IpAddr> {
+        let next_hops = self.object.host_routes.iter().map(|it| it.nexthop);
+        self.object.dns.iter().copied().chain(next_hops).collect()
     }
 }
 
@@ -63,6 +80,21 @@ impl Port {
 }
 
 impl Tenant {
+    /// The servers that one of its resources names.
+    pub fn servers_named_by(&self, id: Id) -> impl Iterator<Item = (IpAddr, Namer)> {
+        let servers = match self.resource(id) {
+            Some(Resource::Subnet(subnet)) => subnet.servers(),
+            Some(Resource::Port(port)) => port.servers(),
+            _ => BTreeSet::new(),
+        };
+        servers.into_iter().map(move |it| (it, self.namer(id)))
+    }
+
+    pub(crate) fn namer(&self, id: Id) -> Namer {
+        let project = self.get(id).map_or(self.id(), |port| self.tenant_of(port));
+        Namer { project, tenant: self.id() }
+    }
+
     /// The tenant of a port's project.
     pub(crate) fn tenant_of(&self, port: &Port) -> TenantId {
         port.object.project().guest().unwrap_or(self.id())

@@ -390,6 +390,43 @@ fn a_free_address_that_a_guest_names_is_given_out_last_until_its_server_has_come
 }
 
 #[test]
+fn an_address_that_a_guest_names_on_another_owners_network_is_given_out_last() {
+    let server = "10.0.0.3";
+    for (owner, is_subnets) in [("red", true), ("red", false), ("blue", false)] {
+        let rig = &mut start();
+        let (network, _) = &shared(rig, small("10.0.0.0/29"));
+        let elsewhere =
+            &rig.create("admin", "network", json!({"project_id": owner, "shared": true}));
+        let mut subnet = json!({"network_id": elsewhere, "cidr": "10.1.0.0/29", "ip_version": 4});
+        if is_subnets {
+            subnet["dns_nameservers"] = json!([server]);
+        }
+        let subnet = json!({"id": rig.create(owner, "subnet", subnet)});
+        let naming = match is_subnets {
+            true => vec![("subnet", subnet)],
+            false => [(); 2]
+                .map(|()| ("port", client(rig, ("red", elsewhere), ("dns-server", server))))
+                .into(),
+        };
+        assert_eq!(drain(rig, "green", network)[1], server, "red has no port here yet");
+        vm(rig, "red", network);
+        rig.servers[0] = rig.boot(0);
+        hear(rig, &BOTH);
+        assert_eq!(drain(rig, "red", network)[0], server);
+        for (kind, it) in &naming {
+            for stranger in ["green", "admin"] {
+                assert_eq!(
+                    drain(rig, stranger, network)[..3],
+                    ["10.0.0.4", "10.0.0.5", "10.0.0.6"]
+                );
+            }
+            delete(rig, kind, it);
+        }
+        assert_eq!(drain(rig, "green", network)[0], server);
+    }
+}
+
+#[test]
 fn a_later_client_keeps_a_former_servers_address_too() {
     let rig = &mut start();
     let (network, _) = &shared(rig, small("10.0.0.0/29"));

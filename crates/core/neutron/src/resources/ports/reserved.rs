@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 
 use crate::{
-    Caller, Edit, Error, Reusable, Withheld,
+    Caller, Edit, Error, Guard, Reusable, Withheld,
     http::Result,
     resources::public,
     state::{Draw, Key, Network, Port, Subnet},
@@ -36,9 +36,19 @@ fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool 
             .any(|(_, it)| it.object.router == Some(router))
     };
     let mut paired = edit.find::<Port>(Key::Paired(subnet.network, ip.address));
-    edit.is_others_server(ip.address, project.guest().unwrap_or(edit.id()), draw)
+    let tenant = project.guest().unwrap_or(edit.id());
+    edit.is_others_server(ip.address, tenant, draw)
+        || draw == Draw::Choosy && is_named_elsewhere(edit, tenant, ip.address)
         || project != Project::Owner && edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
         || paired.any(|(_, it)| it.object.project() != project)
+}
+
+/// Whether another project that has ports here names it as a server on some other owner's network, or on its own.
+/// A VM can have a port on both. Nothing notes there who had the address, so it can only be given out last.
+fn is_named_elsewhere(edit: &Edit<'_>, project: TenantId, address: IpAddr) -> bool {
+    let is_here = |it| it == edit.id() || edit.guests.contains_key(&it);
+    let mut namers = edit.others(Guard::Needless).namers_of_server(address).into_iter();
+    namers.any(|it| it.tenant != edit.id() && it.project != project && is_here(it.project))
 }
 
 /// Whether a port may be given a free address that nobody has asked for. Only an admin or the network's owner
