@@ -2,13 +2,15 @@
 """No fault. A project's own subnet names its name server on another owner's shared network. That server is deleted, and a third project makes a port.
 
 The client has a port on each network. In the control, its port on the shared network names the server too.
+With `full`, the pool has no other free address.
 """
-from lab import Lab, Post, rig, sh
+from lab import ARGUMENTS, Lab, Post, rig, sh
 
 
 def case() -> tuple[bool, str]:
     lab = Lab(stores=1)
-    shared = lab.network("blue", "10.7.0.0/24", shared=True)
+    pool = {"start": "10.7.0.2", "end": "10.7.0.3" if "full" in ARGUMENTS else "10.7.0.254"}
+    shared = lab.network("blue", "10.7.0.0/24", {"allocation_pools": [pool]}, shared=True)
     server = lab.vm("red", shared, "h0")
     own = lab.network("red", "10.8.0.0/24", {"dns_nameservers": [server.ip]})
     client = lab.vm("red", own, "h1")
