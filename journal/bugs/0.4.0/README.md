@@ -4,8 +4,10 @@
 - [An address that is contested after a restore was checked in seven places](contested-addresses-checked-once.md)
 - [A host's crash lost up to 5 minutes of billed traffic](crash-lost-minutes-of-counts.md)
 - [A VM reached a host's kernel if the flat network's device was in a bridge](flat-device-in-a-bridge.md)
+- [A guest needs no tags to pin a SLAAC subnet](guest-pins-a-subnet-without-tags.md) (open)
 - [A new route to a middlebox ended a load balancer's open connections](middlebox-route-ended-balanced-connections.md)
 - [A project's DNS queries reached the next holder of its name server's address](name-server-changes-project.md)
+- [A name server that only another owner's network named went to the next project](name-server-named-on-another-network.md)
 - [One frame was `wrongly_allowed` in a run on 87 machines](one-frame-wrongly-allowed.md)
 - [Any project reached the floating IPs of an external network that it could not see](private-external-network.md)
 - [A public virtual IP went to another project while its holder's host was cut off](public-virtual-ip-changes-project.md)

@@ -5,7 +5,7 @@
 - **Cause:** a free address was compared only with the subnets and ports in its own network's tenant.
 - **Fix:** each API server indexes the addresses that subnets and ports name, over all tenants. An address is drawn last if another project names it anywhere, and that project has a port on one of this owner's networks. Nothing is stored, so it holds for a store of 0.4.0 too.
 - **Still open:** a pool that has no other free address gives it out. By reading, so does an external network, whose addresses are claimed and not drawn this way.
-- **Tests:** `an_address_that_a_guest_names_on_another_owners_network_is_given_out_last`, and the case I24.
+- **Tests:** `an_address_that_a_guest_names_on_another_owners_network_is_given_out_last`, and the case I24. The case I24b, with a full pool, is expected to fail.
 
 ## The designs that were weighed
 
