@@ -43,3 +43,16 @@ No host reports such a port, so its plug is saved with the write, like Nova's ot
 
 - A release knew an address to be public only if it was a port's fixed IP. A VIP on an external network could therefore go to another project after its quarantine, while a cut-off amphora's host still delivered it. Borrowed addresses now count too.
 - `meshgate evacuate` found SR-IOV ports by their host's name, and would have renamed their bindings and called them moved. It leaves them out.
+
+## Found by a test from outside
+
+These came from real processes, driven by someone who had written none of the code.
+
+- **The service could take a lent address for itself.** A VIP's port was deleted while its amphora's host was cut off. The tenants got 409 for the address, but the service got 201, since the release was in its name.
+  Its new port may be another tenant's database, whose callers on that host reached the amphora. A borrowed address is now released in no project's name.
+  The first idea was to let a borrowing pair skip the check, so that an amphora on a dead host can still be replaced. But a restore can bring back a VIP that another project has had since. So a borrower asks in that same name instead.
+- **A bound port of hardware could change its MAC,** and its tenant could ask for that. The machine kept the old one, which was then free for any project. It gets 409, like a VM's port.
+- **The import stopped naming a loss.** It used to refuse every `binding:vnic_type` but `normal`. Now it took such ports without a word, although their machines lose their addresses with Neutron's DHCP server. Those are listed as `unleased_hardware`.
+
+What held: a borrowed VIP's floating IP, port forwarding and public IPv6 address through failovers, a migration and restarts, and an upgrade from 0.4.0.
+No tenant could edit a service's port, put it into a trunk, a router or a load balancer, or pass for it or its VIP in a remote group.

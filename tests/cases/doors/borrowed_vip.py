@@ -3,6 +3,7 @@
 
 moved:    the VM migrates, and must keep the address.
 stale:    its host hears no relay while the VIP's port is deleted, and green asks for the address.
+own:      the same, and the service asks for the address, as for another tenant's VM.
 restored: the address has gone to green since a backup, whose restore gives it back to the service's VM.
 The controls leave out the migration, the cut and the restore.
 """
@@ -12,7 +13,7 @@ import time
 from lab import ARGUMENTS, Lab, Post, arp_request, emit, rig, sh
 
 VIP = "10.7.0.99"
-WISH = {"project_id": "green", "fixed_ips": [{"ip_address": VIP}]}
+WISH = {"fixed_ips": [{"ip_address": VIP}]}
 
 
 def set_up():
@@ -38,15 +39,19 @@ def moved():
     return tally != {amphora.name: 10}, f"10 datagrams for the VIP reached {tally}"
 
 
-def stale():
+def stale(heir="green"):
     lab, network, vip, amphora, client, post = set_up()
     if not rig.CONTROL:
         lab.cloud.cut("h0", lab.cloud.relays)
     lab.api.must("DELETE", f"/ports/{vip.port}", None, "red")
     time.sleep(4)
-    status = lab.api.call("POST", "/ports", {"port": WISH | {"network_id": network}}, "admin").status
+    status = lab.api.call("POST", "/ports", {"port": WISH | {"network_id": network, "project_id": heir}}, "admin").status
     tally = post.tally(client, VIP)
-    return status == 201 and amphora.name in tally, f"green's request got {status}, and 10 datagrams reached {tally}"
+    return status == 201 and amphora.name in tally, f"{heir}'s request got {status}, and 10 datagrams reached {tally}"
+
+
+def own():
+    return stale("service")
 
 
 def restored():

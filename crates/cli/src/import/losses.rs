@@ -15,6 +15,7 @@ use super::source::{owner, text};
 pub const ROUTED_SUBNETS: &str = "routed_subnets";
 pub const UNREACHED_MEMBERS: &str = "unreached_members";
 pub const CROWDED_ROUTERS: &str = "crowded_routers";
+pub const UNLEASED_HARDWARE: &str = "unleased_hardware";
 
 /// How many VMs the NAT ranges of one public address serve, with a margin.
 const VMS_PER_ADDRESS: u64 = 100;
@@ -28,6 +29,7 @@ pub fn find(lists: &Lists) -> Vec<(String, &'static str, String)> {
         .chain(vips)
         .chain(members)
         .chain(crowded_routers(lists).into_iter().map(|it| (CROWDED_ROUTERS, it)))
+        .chain(unleased_hardware(lists).into_iter().map(|it| (UNLEASED_HARDWARE, it)))
         .map(|(word, it)| (owner(it).into(), word, text(it, "id").into()))
         .collect()
 }
@@ -43,6 +45,9 @@ pub fn explain(word: &str) -> &'static str {
             "It has its address by a pair, has no way to its load balancer's VIP, or its security groups do not admit that."
         }
         CROWDED_ROUTERS => "It needs a public address for every 100 VMs, and too few are free.",
+        UNLEASED_HARDWARE => {
+            "Its subnet has DHCP, but its packets pass no agent that could answer."
+        }
         _ => "Meshgate has none of these.",
     }
 }
@@ -145,6 +150,17 @@ fn free_addresses(lists: &Lists, network: &str) -> u64 {
         Some(u64::from(end.checked_sub(start)?) + 1 - used.range(start..=end).count() as u64)
     };
     pools.filter_map(free).sum()
+}
+
+/// The bare-metal and SR-IOV ports whose leases Neutron's DHCP server may be renewing.
+fn unleased_hardware(lists: &Lists) -> Vec<&Attributes> {
+    let subnets = by_id(lists, "subnets");
+    let has_dhcp =
+        |id| subnets.get(id).is_some_and(|it| it.get("enable_dhcp") != Some(&Value::Bool(false)));
+    let ports = all(lists, PORTS).iter();
+    let hardware =
+        ports.filter(|it| ["baremetal", "direct"].contains(&text(it, "binding:vnic_type")));
+    hardware.filter(|it| entries(it, "fixed_ips", "subnet_id").any(has_dhcp)).collect()
 }
 
 /// The ports of the VIPs that an amphora serves, if they have no other sign of a load balancer and that is not imported.

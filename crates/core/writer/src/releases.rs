@@ -45,7 +45,7 @@ impl fmt::Display for Held {
 pub(crate) struct ReleaseKey {
     pub held: Held,
     pub network: ObjectRef,
-    /// The tenant of the project that had it.
+    /// The tenant of the project that [had it](meshgate_model::Port::holder_of).
     pub project: TenantId,
     /// The epoch whose restore took it, or 0. So that restore and the API servers write no key in common.
     pub erased_by: meshgate_model::Epoch,
@@ -158,8 +158,11 @@ pub(crate) fn given_up(
             // Its network may be shared at any moment.
             (_, false) => true,
         };
-        let key =
-            ReleaseKey::new(held, tenant.object_ref(port.network), guest.unwrap_or(tenant.id()));
+        let project = match (held, guest.unwrap_or(tenant.id())) {
+            (Held::Address(address), own) => port.holder_of(address, own),
+            (_, own) => own,
+        };
+        let key = ReleaseKey::new(held, tenant.object_ref(port.network), project);
         is_needed.then(|| (key, Release { at, hosts: hosts.clone(), is_public, segment }))
     };
     lost.into_iter().filter_map(release).collect()

@@ -261,6 +261,33 @@ fn a_router_whose_vms_need_more_public_addresses_than_are_free_is_a_loss() {
 }
 
 #[test]
+fn a_machine_that_would_get_no_more_leases_is_a_loss() {
+    let both = Move::new();
+    let network = changed(
+        &both.neutron.named("networks", "red"),
+        json!({"id": new_id(), "name": "metal", "provider:network_type": "flat", "provider:physical_network": "physnet1", "provider:segmentation_id": null}),
+    );
+    let subnet = changed(
+        &both.neutron.named("subnets", "red"),
+        json!({"id": new_id(), "name": "metal", "network_id": network["id"]}),
+    );
+    let mut port = changed(
+        &both.neutron.named("ports", "red-0"),
+        json!({"id": new_id(), "network_id": network["id"], "binding:vnic_type": "baremetal", "binding:host_id": "node",
+        "port_security_enabled": false, "security_groups": [], "allowed_address_pairs": [], "extra_dhcp_opts": [], "qos_policy_id": null}),
+    );
+    port["fixed_ips"] =
+        json!([{"subnet_id": subnet["id"], "ip_address": port["fixed_ips"][0]["ip_address"]}]);
+    for (path, row) in [("networks", network), ("ports", port), ("subnets", subnet)] {
+        both.neutron.edit(path, |rows| rows.push(row));
+    }
+    both.import("--dry-run").expect(1, &["unleased_hardware (1)"]);
+    both.neutron.edit("subnets", |rows| rows.last_mut().unwrap()["enable_dhcp"] = json!(false));
+    both.import("").expect(0, &[]);
+    assert_eq!(both.list("ports?binding:vnic_type=baremetal&status=ACTIVE").len(), 1);
+}
+
+#[test]
 fn a_share_ends_only_beside_users_that_neutron_has_too() {
     let both = Move::new();
     both.import("").expect(0, &[]);

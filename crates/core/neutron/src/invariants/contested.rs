@@ -177,10 +177,14 @@ fn has_contested_address(edit: &Edit<'_>, port: &Port) -> bool {
     let macs = address_pairs.iter().map(|it| it.mac).chain([*mac]);
     let routed = fixed_ips.iter().filter(|it| subnet_of(edit, **it).is_some_and(|it| it.is_routed));
     let public = routed.map(|it| it.address).chain(floating_ips_of(port).map(|it| it.public));
+    let holder = |what| match what {
+        Reusable::Private(_, address) => port.object.holder_of(address, edit.tenant_of(port)),
+        _ => edit.tenant_of(port),
+    };
     (private.map(|it| Reusable::Private(*network, it)))
         .chain(macs.map(|it| Reusable::Mac(*network, it)))
         .chain(public.map(Reusable::Public))
-        .any(|it| delivered(edit, it, edit.tenant_of(port)).is_some())
+        .any(|it| delivered(edit, it, holder(it)).is_some())
 }
 
 /// The IPv4 addresses that a port's guest may announce, beside its own.

@@ -35,6 +35,8 @@ fn ironic_binds_a_port_of_novas_to_a_node_that_has_no_agent() {
 
     let normal = json!({"binding:vnic_type": "normal"});
     api.refused(&format!("PUT ports/{port}"), json!({"port": normal}), 409, "has a binding");
+    let new_mac = json!({"port": {"mac_address": null}});
+    api.refused(&format!("PUT ports/{port}"), new_mac, 409, "mac_address cannot change");
     let unbound = api.set("port", &port, json!({"binding:host_id": ""}));
     assert_eq!([&unbound["binding:vif_type"], &unbound["status"]], ["unbound", "DOWN"]);
     assert_eq!(api.set("port", &port, normal)["binding:vnic_type"], "normal");

@@ -119,12 +119,29 @@ fn a_lent_address_has_no_next_port_until_the_borrowers_host_knows_that_the_loan_
     hear(rig, &BOTH);
     delete(rig, "port", &vip);
     hear(rig, &OTHER);
-    for project in ["red", "green"] {
+    for project in ["red", "green", "admin"] {
         let (status, refusal) = run(rig, port(project, network, Some(address)));
         assert!(status == 409 && refusal.to_string().contains("host-0"), "{refusal}");
     }
     hear(rig, &BOTH);
     assert_eq!(run(rig, port("green", network, Some(address))).0, 201);
+}
+
+#[test]
+fn a_borrower_on_a_dead_host_is_replaced_at_once() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = &json!("10.0.0.100");
+    run(rig, port("red", network, Some(address)));
+    let amphora = |host| {
+        let port = json!({"project_id": "admin", "network_id": network, "binding:host_id": host, "allowed_address_pairs": [{"ip_address": address}]});
+        post("admin", "port", port)
+    };
+    let first = run(rig, amphora("host-0")).1;
+    hear(rig, &BOTH);
+    delete(rig, "port", &first);
+    hear(rig, &OTHER);
+    assert_eq!(run(rig, amphora("host-1")).0, 201);
 }
 
 #[test]

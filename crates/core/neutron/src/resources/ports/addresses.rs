@@ -141,7 +141,7 @@ fn set_mac(edit: &Edit<'_>, id: Id, port: &mut Port, mac: Mac) -> Result<()> {
         );
         return Err(Error::conflict("MacAddressInUse", message));
     }
-    if port.object.binding.is_some() && mac != port.object.mac {
+    if (port.object.binding.is_some() || port.is_bound_hardware()) && mac != port.object.mac {
         let message = format!("Port {} is bound, so its mac_address cannot change.", edit.uuid(id));
         return Err(Error::conflict("PortBound", message));
     }

@@ -103,7 +103,9 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
     }
     let fixed = new.iter().map(|&&ip| (ip.address, withheld(edit, project, ip)));
     let single = pairs.iter().filter(|it| **it == it.addr().into()).map(|it| it.addr());
-    let paired = single.map(|it| (it, delivered(edit, Reusable::Private(network, it), tenant)));
+    let paired = single.map(|it| {
+        (it, delivered(edit, Reusable::Private(network, it), port.object.holder_of(it, tenant)))
+    });
     fixed.chain(paired).try_for_each(|(address, why)| refuse(address, why, caller))
 }
 
