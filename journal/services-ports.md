@@ -51,6 +51,8 @@ These came from real processes, driven by someone who had written none of the co
 - **The service could take a lent address for itself.** A VIP's port was deleted while its amphora's host was cut off. The tenants got 409 for the address, but the service got 201, since the release was in its name.
   Its new port may be another tenant's database, whose callers on that host reached the amphora. A borrowed address is now released in no project's name.
   The first idea was to let a borrowing pair skip the check, so that an amphora on a dead host can still be replaced. But a restore can bring back a VIP that another project has had since. So a borrower asks in that same name instead.
+- **A lender could be put to use beside a cut-off borrower.** The write that bound it ended the loan, but withheld nothing, since the port kept its address. On the amphora's host, another project's calls to the new VM reached the amphora, which could also send as that VM.
+  No host can have confirmed a write that is still being made, so that write is now refused. The pairs go first, and the port is free once their hosts have the release.
 - **A bound port of hardware could change its MAC,** and its tenant could ask for that. The machine kept the old one, which was then free for any project. It gets 409, like a VM's port.
 - **The import stopped naming a loss.** It used to refuse every `binding:vnic_type` but `normal`. Now it took such ports without a word, although their machines lose their addresses with Neutron's DHCP server. Those are listed as `unleased_hardware`.
 

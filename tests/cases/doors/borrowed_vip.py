@@ -4,6 +4,7 @@
 moved:    the VM migrates, and must keep the address.
 stale:    its host hears no relay while the VIP's port is deleted, and green asks for the address.
 own:      the same, and the service asks for the address, as for another tenant's VM.
+used:     its host hears no relay while its pair is removed, and the VIP's port gets a VM.
 restored: the address has gone to green since a backup, whose restore gives it back to the service's VM.
 The controls leave out the migration, the cut and the restore.
 """
@@ -52,6 +53,17 @@ def stale(heir="green"):
 
 def own():
     return stale("service")
+
+
+def used():
+    lab, _, vip, amphora, client, post = set_up()
+    if not rig.CONTROL:
+        lab.cloud.cut("h0", lab.cloud.relays)
+    lab.edit(amphora, by="nova", allowed_address_pairs=[])
+    time.sleep(4)
+    status = lab.api.call("PUT", f"/ports/{vip.port}", {"port": {"binding:host_id": "h1"}}, "nova").status
+    tally = post.tally(client, VIP)
+    return (status == 200) == (amphora.name in tally), f"the binding got {status}, and 10 datagrams reached {tally}"
 
 
 def restored():

@@ -335,6 +335,8 @@ pub trait Claims {
 pub enum Reusable<'a> {
     /// An address of this network.
     Private(meshgate_model::Id, IpAddr),
+    /// The same, but only a [borrower](meshgate_model::Port::borrowed) counts as having had it.
+    Lent(meshgate_model::Id, IpAddr),
     /// A MAC on this network.
     Mac(meshgate_model::Id, meshgate_model::Mac),
     /// An IPv6 address that the outside reaches.

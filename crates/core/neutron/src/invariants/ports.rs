@@ -14,7 +14,7 @@ use crate::{
 };
 
 pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()> {
-    follow_loans(edit, id, old);
+    follow_loans(edit, id, old)?;
     hardware::check(edit, id, old)?;
     let old = old.and_then(Port::of);
     let Some(new) = edit.get::<Port>(id) else {
@@ -66,13 +66,20 @@ fn require_fit_hosts(edit: &Edit<'_>, old: Option<&Port>, new: &Port) -> Result<
 }
 
 /// A load balancer puts its port to use, and need not change that.
-fn follow_loans(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
+fn follow_loans(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()> {
+    if let Some(old) = old.and_then(Port::of) {
+        loans::follow(edit, id, old);
+    }
     match (old, edit.resource(id)) {
-        (Some(Resource::Port(old)), _) => loans::follow(edit, id, old),
-        (None, Some(Resource::Balancer(it))) if let Ok(port) = edit.copy(it.object.port) => {
-            loans::follow(edit, it.object.port, &port)
+        (Some(Resource::Port(old)), Some(Resource::Port(new)))
+            if loans::is_attached(new) && !loans::is_attached(old) =>
+        {
+            loans::require_none(edit, id, new)
         }
-        _ => {}
+        (None, Some(Resource::Balancer(it))) if let Some(port) = edit.get(it.object.port) => {
+            loans::require_none(edit, it.object.port, port)
+        }
+        _ => Ok(()),
     }
 }
 

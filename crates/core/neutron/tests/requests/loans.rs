@@ -80,28 +80,10 @@ fn a_pair_that_is_sent_back_borrows_nothing_from_a_later_port() {
 }
 
 #[test]
-fn a_loan_and_its_pair_end_when_the_lender_loses_the_address_or_is_put_to_use() {
-    let ways: [fn(&mut Api, &str); 6] = [
+fn a_loan_and_its_pair_end_when_the_lender_loses_the_address() {
+    let ways: [fn(&mut Api, &str); 2] = [
         |api, vip| api.delete(&format!("ports/{vip}")),
         |api, vip| drop(api.set("port", vip, json!({"fixed_ips": [{"ip_address": "10.0.0.101"}]}))),
-        |api, vip| {
-            drop(api.sign_in("octavia").set("port", vip, json!({"binding:host_id": "host-1"})))
-        },
-        |api, vip| {
-            let router = api.create("router", json!({}));
-            api.ok(&format!("PUT routers/{router}/add_router_interface"), json!({"port_id": vip}));
-        },
-        |api, vip| {
-            drop(api.ok("POST lbaas/loadbalancers", json!({"loadbalancer": {"vip_port_id": vip}})))
-        },
-        |api, vip| {
-            let network = api.create("network", json!({}));
-            let parent = api.port(&network);
-            let subport =
-                json!({"port_id": vip, "segmentation_type": "vlan", "segmentation_id": 5});
-            api.create("trunk", json!({"port_id": parent, "sub_ports": [subport]}));
-            api.sign_in("octavia").set("port", &parent, json!({"binding:host_id": "host-1"}));
-        },
     ];
     for (nth, end) in ways.into_iter().enumerate() {
         let mut it = Scene::new();
@@ -117,6 +99,39 @@ fn a_loan_and_its_pair_end_when_the_lender_loses_the_address_or_is_put_to_use() 
         );
         assert!(after["revision_number"].as_u64() > before["revision_number"].as_u64());
         assert!(it.borrowed(&it.amphora).is_empty());
+    }
+}
+
+#[test]
+fn a_lender_is_not_put_to_use_until_its_loans_have_ended() {
+    fn bind(api: &mut Api, port: &str) -> (String, Value) {
+        api.sign_in("octavia");
+        (format!("PUT ports/{port}"), json!({"port": {"binding:host_id": "host-1"}}))
+    }
+    type Way = fn(&mut Api, &str) -> (String, Value);
+    let ways: [Way; 4] = [
+        bind,
+        |api, vip| {
+            let router = api.create("router", json!({}));
+            (format!("PUT routers/{router}/add_router_interface"), json!({"port_id": vip}))
+        },
+        |_, vip| ("POST lbaas/loadbalancers".into(), json!({"loadbalancer": {"vip_port_id": vip}})),
+        |api, vip| {
+            let network = api.create("network", json!({}));
+            let parent = api.port(&network);
+            let subport =
+                json!({"port_id": vip, "segmentation_type": "vlan", "segmentation_id": 5});
+            api.create("trunk", json!({"port_id": parent, "sub_ports": [subport]}));
+            bind(api, &parent)
+        },
+    ];
+    for way in ways {
+        let mut it = Scene::new();
+        it.api.set("port", &it.amphora, pairs(&[VIP]));
+        let (request, body) = way(it.api.sign_in("alice"), &it.vip);
+        it.api.refused(&request, body.clone(), 409, "is lent");
+        it.api.sign_in("octavia").set("port", &it.amphora, pairs(&[]));
+        it.api.ok(&request, body);
     }
 }
 

@@ -408,7 +408,7 @@ impl Claims for Addresses<'_> {
     fn withheld(&self, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
         let (view, tenant) = (self.context.view, self.tenant);
         let (held, network) = match what {
-            Reusable::Private(id, address) => {
+            Reusable::Private(id, address) | Reusable::Lent(id, address) => {
                 (Held::Address(address), Some(ObjectRef { tenant, id }))
             }
             Reusable::Mac(id, mac) => (Held::Mac(mac), Some(ObjectRef { tenant, id })),
@@ -419,6 +419,7 @@ impl Claims for Addresses<'_> {
             key.project != project
                 && match what {
                     Reusable::Private(..) | Reusable::Mac(..) => true,
+                    Reusable::Lent(..) => key.project == TenantId::FLEET,
                     Reusable::Public(_) => it.is_public || key.network.tenant == tenant,
                     Reusable::Segment(segment) => it.segment.as_ref() == Some(segment),
                 }

@@ -128,6 +128,22 @@ fn a_lent_address_has_no_next_port_until_the_borrowers_host_knows_that_the_loan_
 }
 
 #[test]
+fn a_lender_gets_no_vm_until_the_borrowers_host_knows_that_the_loan_is_over() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = &json!("10.0.0.100");
+    let vip = run(rig, port("red", network, Some(address))).1;
+    let (amphora, _) = vm(rig, "admin", network);
+    assert_eq!(run(rig, pair(&amphora, address)).0, 200);
+    hear(rig, &BOTH);
+    delete(rig, "port", &amphora);
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 200)] {
+        hear(rig, hosts);
+        assert_eq!(run(rig, bind(&vip, "host-1")).0, status);
+    }
+}
+
+#[test]
 fn a_borrower_on_a_dead_host_is_replaced_at_once() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());

@@ -1,16 +1,17 @@
 //! Addresses that a service's port borrows from another project, as an amphora does a load balancer's VIP.
 //!
-//! A loan is of one address of one idle port. It ends in the write that takes the address from that port or
-//! puts the port to use, and its pair goes with it. So hosts never have the one without the other, and the
-//! address is then withheld like any other that a pair has given up.
+//! A loan is of one address of one idle port. It ends in the write that takes the address from that port,
+//! and its pair goes with it. So hosts never have the one without the other, and the address is then withheld
+//! like any other that a pair has given up. The port stays idle until no host can have a loan of it.
 
 use std::net::IpAddr;
 
 use ipnet::IpNet;
 use meshgate_model::{Format, Id};
 
+use super::reserved;
 use crate::{
-    Caller, Edit, Tenant,
+    Caller, Edit, Error, Reusable, Tenant,
     http::Result,
     state::{Key, Port, lbaas::Balancer},
 };
@@ -36,18 +37,38 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, caller: &Caller) 
 
 /// Ends the loans that a port, which was `old`, no longer makes.
 pub fn follow(edit: &mut Edit<'_>, id: Id, old: &Port) {
-    let kept = edit.get::<Port>(id).filter(|it| is_idle(edit, id, it));
-    let is_kept = |ip| kept.is_some_and(|it| it.object.fixed_ips.contains(ip));
+    let is_kept = |ip| edit.get::<Port>(id).is_some_and(|it| it.object.fixed_ips.contains(ip));
     // Most ports that change are VMs', and many ports may have a pair for one's address.
     let lost = old.object.fixed_ips.iter().filter(|ip| !old.has_any_binding() && !is_kept(ip));
     for address in Vec::from_iter(lost.map(|it| it.address)) {
-        let paired = edit.find::<Port>(Key::Paired(old.object.network, address));
-        let borrowers = paired.filter(|it| it.1.object.borrowed.contains(&address));
+        let borrowers = borrowers(edit, old.object.network, address);
         for (id, mut port) in Vec::from_iter(borrowers.map(|(id, it)| (id, it.clone()))) {
             end(&mut port, address);
             edit.put(id, port);
         }
     }
+}
+
+/// For an idle port that is put to use. A host that missed the loan's end would give its traffic to the borrower.
+pub fn require_none(edit: &Edit<'_>, id: Id, port: &Port) -> Result<()> {
+    let network = port.object.network;
+    for address in port.object.fixed_ips.iter().map(|it| it.address) {
+        let reason = if borrowers(edit, network, address).next().is_some() {
+            "is lent to a service's port. Delete its load balancer, or remove that port's pair"
+        } else if reserved::delivered(edit, Reusable::Lent(network, address), edit.id()).is_some() {
+            "has been lent to a service's port. Try again once that port's host has caught up, or is retired"
+        } else {
+            continue;
+        };
+        let message = format!("Address {address} of port {} {reason}.", edit.uuid(id));
+        return Err(Error::conflict("PortInUse", message));
+    }
+    Ok(())
+}
+
+fn borrowers(tenant: &Tenant, network: Id, address: IpAddr) -> impl Iterator<Item = (Id, &Port)> {
+    let paired = tenant.find::<Port>(Key::Paired(network, address));
+    paired.filter(move |it| it.1.object.borrowed.contains(&address))
 }
 
 fn end(port: &mut Port, address: IpAddr) {
@@ -74,7 +95,10 @@ fn has_lender(tenant: &Tenant, borrower: &Port, address: IpAddr) -> bool {
 
 /// Whether it only reserves its addresses.
 fn is_idle(tenant: &Tenant, id: Id, port: &Port) -> bool {
-    !port.has_any_binding()
-        && port.object.router.is_none()
-        && tenant.naming::<Balancer>(id).next().is_none()
+    !is_attached(port) && tenant.naming::<Balancer>(id).next().is_none()
+}
+
+/// Whether a VM, a machine or a router has it.
+pub fn is_attached(port: &Port) -> bool {
+    port.has_any_binding() || port.object.router.is_some()
 }
