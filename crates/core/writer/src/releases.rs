@@ -113,8 +113,15 @@ pub(crate) fn of_port(
     (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    let hosts = view.possible_hosts(tenant.id(), old);
-    given_up(tenant, &old.object, lost(old, tenant.get(id)), hosts, at)
+    let (port, lost) = (&old.object, lost(old, tenant.get(id)));
+    // An idle port has no host, but those of the VMs that may hold its address deliver that.
+    let reserved = port.fixed_ips.iter().map(|it| it.address).filter(|_| port.binding.is_none());
+    let holders = (reserved.filter(|&it| lost.contains(&Held::Address(it))))
+        .flat_map(|it| tenant.find::<Port>(Key::Paired(port.network, it)))
+        .filter(|it| it.1.object.project() == port.project());
+    let ports = holders.map(|it| it.1).chain([old]);
+    let hosts = Vec::from_iter(ports.flat_map(|it| view.possible_hosts(tenant.id(), it)));
+    given_up(tenant, port, lost, hosts.into_iter(), at)
 }
 
 /// What a deleted load balancer on this port has given up. Every host of the tenant balances by itself.

@@ -144,6 +144,26 @@ fn a_lender_gets_no_vm_until_the_borrowers_host_knows_that_the_loan_is_over() {
 }
 
 #[test]
+fn a_virtual_ip_whose_holder_stays_is_withheld_while_that_ones_host_is_cut_off() {
+    for is_public in [false, true] {
+        let rig = &mut start();
+        let (network, address) = &match is_public {
+            true => (rig.public.clone(), json!("198.18.0.77")),
+            false => (shared(rig, private()).0, json!("10.0.0.77")),
+        };
+        let reserving = run(rig, port("red", network, Some(address))).1;
+        let (holder, _) = vm(rig, "red", network);
+        assert_eq!(run(rig, pair(&holder, address)).0, 200);
+        hear(rig, &BOTH);
+        delete(rig, "port", &reserving);
+        for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+            (0..10).for_each(|_| hear(rig, hosts));
+            assert_eq!(run(rig, port("green", network, Some(address))).0, status, "{address}");
+        }
+    }
+}
+
+#[test]
 fn a_borrower_on_a_dead_host_is_replaced_at_once() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());
