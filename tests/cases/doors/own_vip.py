@@ -28,6 +28,7 @@ def case():
     time.sleep(12)
     wish = {"network_id": network, "project_id": "green", "fixed_ips": [{"ip_address": VIP}]}
     status = lab.api.call("POST", "/ports", {"port": wish}, "admin").status
+    sh("ip neigh flush all", client.ns)  # A real quarantine outlasts its cache.
     tally = post.tally(client, VIP)
     return status == 201 and holder.name in tally, f"green's request got {status}, and 10 datagrams reached {tally}"
 
