@@ -4,7 +4,7 @@
 - [An address that is contested after a restore was checked in seven places](contested-addresses-checked-once.md)
 - [A host's crash lost up to 5 minutes of billed traffic](crash-lost-minutes-of-counts.md)
 - [A VM reached a host's kernel if the flat network's device was in a bridge](flat-device-in-a-bridge.md)
-- [A guest needs no tags to pin a SLAAC subnet](guest-pins-a-subnet-without-tags.md) (open)
+- [A guest needs no tags to pin a SLAAC subnet (open)](guest-pins-a-subnet-without-tags.md)
 - [A new route to a middlebox ended a load balancer's open connections](middlebox-route-ended-balanced-connections.md)
 - [A project's DNS queries reached the next holder of its name server's address](name-server-changes-project.md)
 - [A name server that only another owner's network named went to the next project](name-server-named-on-another-network.md)
@@ -13,3 +13,4 @@
 - [A public virtual IP went to another project while its holder's host was cut off](public-virtual-ip-changes-project.md)
 - [A switched guest went back to Neutron's bridge when it was stopped and started](switched-guest-returns-to-neutron.md)
 - [A server took an agent that it could not hear for one that was gone](unknown-hosts.md)
+- [A virtual IP went to another project while its holder's host was cut off](virtual-ip-with-a-cut-off-holder.md)
