@@ -31,3 +31,9 @@ The machines' clocks are a second way to the same verdict. Their error was 10 to
 
 **Not reproduced.** Four runs of 20 hosts, half of them behind a link of 200 to 500 ms, had a sleep of 600 ms planted between the old clock reading and its batch. None convicted a frame.
 Only the first batch after a sleep gets the wrong time, and few frames are in flight when a rule returns.
+
+## Another way to this verdict, which is the product's
+
+`benchmarks/full-link --hidden` lets the links' queues grow to 13 s and more under 0.4.0, and hosts then apply changes that late. Four of five such runs had one or two frames `wrongly_allowed`.
+In the one that was read, a probe for a new VM reached the deleted VM that had had its address, in the same tenant. It took 0.4 ms, so both hosts were probably on one machine, and both lacked the deletion.
+That is [the known issue of two stale hosts](../../../docs/known-issues.md#two-hosts-without-relays). It does not fit the frame above, whose sender was on a sound machine, unless that host was stale for a reason of its own.
