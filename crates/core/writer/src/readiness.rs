@@ -14,8 +14,8 @@ use meshgate_model::{Change, HostId, Port, Revision, TenantId, Version};
 use meshgate_neutron::{Tenant, state};
 
 /// A gateway that leaves a placement unconfirmed for this long is not waited for, until it has confirmed that.
-/// Hosts and the border router have left it by then.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// By then it has left a relay that is stale or frozen. A relay that works reports a silent gateway as gone sooner.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The gateways that a port's first packets pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -137,7 +137,8 @@ fn a_silent_gateway_is_waited_for_once_and_again_only_when_it_has_caught_up() {
         port
     };
     let first = boot_beside_silence(&mut rig);
-    rig.pass(900);
+    // One whose relay has lost the store still carries packets, and may need this long to find another.
+    rig.pass(1_900);
     assert_eq!(rig.get("a", &first)["status"], "DOWN");
     rig.pass(100);
     assert_eq!(rig.get("a", &first)["status"], "ACTIVE");
