@@ -90,3 +90,6 @@ one and three probes that were 50 ms apart. 0.4.0 waited, and lost none. The wai
 
 The same fault at a peer's host is a price of the design. In five trials the peer reached the port only 0.5 to 1.9 s after it read `ACTIVE`. 0.4.0 lost nothing in four,
 because it kept the port `DOWN` for 1.0 to 1.8 s.
+
+Names had the same hole. A host gave up waiting for the store's word after 1.3 s, and denied the name of an `ACTIVE` port in seven of nine trials, where 0.4.0 never did.
+It now waits until 2 s after the store last confirmed its relay.

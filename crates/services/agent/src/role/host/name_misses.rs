@@ -8,7 +8,6 @@ use std::{
 };
 
 use meshgate_model::TenantId;
-use meshgate_sync::timing::SILENCE;
 use meshgate_wire::proxy::Lookup;
 
 /// So many of a tenant's misses may wait. A further one is answered at once.
@@ -47,7 +46,7 @@ impl NameMisses {
 
     /// Returns whether to ask for a confirmation. One request is under way at a time.
     pub fn hold(&mut self, lookup: Lookup, came: u64, now: Duration) -> bool {
-        let (is_first, deadline) = (self.held.is_empty(), self.outage_at.min(now + SILENCE));
+        let (is_first, deadline) = (self.held.is_empty(), now + OUTAGE);
         self.held.entry(lookup.port.tenant).or_default().push_back(Miss { lookup, came, deadline });
         is_first
     }
@@ -60,7 +59,7 @@ impl NameMisses {
     /// When [`release`](Self::release) is due.
     pub fn deadline(&self) -> Option<Duration> {
         let first = self.held.values().filter_map(VecDeque::front).map(|it| it.deadline).min()?;
-        Some(if self.has_news { Duration::ZERO } else { first })
+        Some(if self.has_news { Duration::ZERO } else { first.min(self.outage_at) })
     }
 
     /// The lookups to answer now. The config is known to have been the store's at `confirmed`.
@@ -68,7 +67,8 @@ impl NameMisses {
         let mut released = Vec::new();
         self.has_news = false;
         self.held.retain(|_, held| {
-            let over = held.partition_point(|it| it.came < confirmed || it.deadline <= now);
+            let is_late = |it: &Miss| it.deadline.min(self.outage_at) <= now;
+            let over = held.partition_point(|it| it.came < confirmed || is_late(it));
             released.extend(held.drain(..over).map(|it| it.lookup));
             !held.is_empty()
         });
@@ -106,13 +106,25 @@ mod tests {
     }
 
     #[test]
+    fn a_miss_waits_while_its_host_leaves_a_relay_that_has_lost_the_store() {
+        let mut misses = NameMisses::default();
+        misses.heard_relay(Duration::ZERO, at(0));
+        // The relay loses the store late between two heartbeats.
+        misses.hold(lookup(1), 900, at(900));
+        misses.heard_relay(Duration::from_millis(100), at(1_000));
+        assert!(misses.release(0, at(2_800)).is_empty());
+        misses.heard_relay(Duration::ZERO, at(2_800));
+        assert_eq!(misses.release(2_800, at(2_810)).len(), 1);
+    }
+
+    #[test]
     fn without_a_control_plane_only_the_first_misses_wait() {
         let (mut misses, tenant) = (NameMisses::default(), TenantId::default());
         assert!(!misses.may_hold(tenant, at(0)), "it has yet to hear a relay");
         misses.heard_relay(Duration::ZERO, at(0));
         misses.hold(lookup(1), 0, at(0));
-        assert!(misses.release(0, at(1_299)).is_empty());
-        assert_eq!((misses.deadline(), misses.release(0, at(1_300)).len()), (Some(at(1_300)), 1));
+        assert!(misses.release(0, at(1_999)).is_empty());
+        assert_eq!((misses.deadline(), misses.release(0, at(2_000)).len()), (Some(at(2_000)), 1));
         misses.heard_relay(Duration::from_secs(2), at(2_000));
         assert!(!misses.may_hold(tenant, at(2_000)), "its relay has lost the store");
     }
