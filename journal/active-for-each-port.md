@@ -26,7 +26,7 @@ On 90 machines a boot took 203 ms at the median against a limit of 30, and `ACTI
 | its name | the asker's host | No wait. That host checks before it says "no such name". |
 | for a live migration, an old host that knows of it | the old host | Nova's event waits for that host's list too. |
 
-Relays now keep no waits at all. An API server remembers the revisions of the last second's placements, and what each gateway has confirmed (`writer/readiness.rs`).
+Relays now keep no waits at all. An API server remembers the revisions of the latest placements, and what each gateway has confirmed (`writer/readiness.rs`).
 That deleted `sync/fanout/readiness.rs`, the watermark for each tenant, and the news that every relay sent twice for every boot.
 A gateway that stays silent for a second is passed over until it has caught up, so only the first second of a failure costs anything.
 
@@ -109,3 +109,15 @@ One wait looked needless. A host that has not heard its gateway for 800 ms probe
 I had it probe at the guest's first frame, which by counting saves such a host one round trip. `a_repeated_syn_whose_flow_was_lost_keeps_its_public_port` then failed, so I dropped it.
 That test passes only because its new host is idle. It also fails on the unchanged code if another VM there has just called the outside.
 That is probably the known case in which the store's term comes before the gateway's report, since the tests' store answers at once. I have not traced it.
+
+## Beside a relay that has lost the store
+
+A gateway was first waited for for one second. But an agent follows only two calls in 30 s from a relay that answers, and otherwise needs 1.3 to 1.9 s
+to leave a stale one. The gateway carries packets all that time. With its relay cut off from the store, ports read `ACTIVE` after 1.05 and 1.29 s, and then lost
+one and three probes that were 50 ms apart. 0.4.0 waited, and lost none. The wait is now 2 s.
+
+The same fault at a peer's host is a price of the design. In five trials the peer reached the port only 0.5 to 1.9 s after it read `ACTIVE`. 0.4.0 lost nothing in four,
+because it kept the port `DOWN` for 1.0 to 1.8 s.
+
+Names had the same hole. A host gave up waiting for the store's word after 1.3 s, and denied the name of an `ACTIVE` port in seven of nine trials, where 0.4.0 never did.
+It now waits until 2 s after the store last confirmed its relay.

@@ -81,15 +81,3 @@ rollback changes it on a host whose VM never stopped. The price of the version i
 
 The task that tells Nova slept for 10 ms after each round, and then waited for a *further* view. A plug that came during the sleep
 waited for the next tick, up to 50 ms. It now takes any view that it has not seen. I have not timed the event with real Nova since.
-
-## Beside a relay that has lost the store
-
-A gateway was first waited for for one second. But an agent follows only two calls in 30 s from a relay that answers, and otherwise needs 1.3 to 1.9 s
-to leave a stale one. The gateway carries packets all that time. With its relay cut off from the store, ports read `ACTIVE` after 1.05 and 1.29 s, and then lost
-one and three probes that were 50 ms apart. 0.4.0 waited, and lost none. The wait is now 2 s.
-
-The same fault at a peer's host is a price of the design. In five trials the peer reached the port only 0.5 to 1.9 s after it read `ACTIVE`. 0.4.0 lost nothing in four,
-because it kept the port `DOWN` for 1.0 to 1.8 s.
-
-Names had the same hole. A host gave up waiting for the store's word after 1.3 s, and denied the name of an `ACTIVE` port in seven of nine trials, where 0.4.0 never did.
-It now waits until 2 s after the store last confirmed its relay.
