@@ -47,7 +47,7 @@ A port used to wait for each host that held a *watch* on its tenant's names. Any
 A relay asked the store every 200 ms, which would have been the time of each NXDOMAIN. It now also asks when a guest waits, at most every 5 ms.
 Search domains cause few such misses, because `example.com.openstacklocal` cannot be a new port's simple name.
 An NXDOMAIN took 5 to 7 ms on a busy machine, against 1 to 2. The case G19b asks a host that has just been cut off: an agent of 0.4.0 denied five new names of five beside the new relays.
-A host that has heard no relay for about 2 s answers from what it has, and can then deny a new name.
+A host that has heard no relay for 2.5 s answers from what it has, and can then deny a new name.
 The price: a name that a host already knows can have its former addresses until the change arrives. That is within the 5 s for which a guest may keep it.
 
 ## A design that lost: giving the packet back
@@ -120,4 +120,4 @@ The same fault at a peer's host is a price of the design. In five trials the pee
 because it kept the port `DOWN` for 1.0 to 1.8 s.
 
 Names had the same hole. A host gave up waiting for the store's word after 1.3 s, and denied the name of an `ACTIVE` port in seven of nine trials, where 0.4.0 never did.
-It now waits until 2 s after the store last confirmed its relay.
+It now waits until 2.5 s after the store last confirmed its relay. With 2 s, one name in nine was still denied.

@@ -15,7 +15,7 @@ const MAX_HELD: usize = 1_024;
 
 /// By this long after the store last confirmed its relay, a host has found another, unless none is well.
 /// The control plane is then down, and the host answers from what it has.
-const OUTAGE: Duration = Duration::from_secs(2);
+const OUTAGE: Duration = Duration::from_millis(2_500);
 
 struct Miss {
     lookup: Lookup,
@@ -123,9 +123,9 @@ mod tests {
         assert!(!misses.may_hold(tenant, at(0)), "it has yet to hear a relay");
         misses.heard_relay(Duration::ZERO, at(0));
         misses.hold(lookup(1), 0, at(0));
-        assert!(misses.release(0, at(1_999)).is_empty());
-        assert_eq!((misses.deadline(), misses.release(0, at(2_000)).len()), (Some(at(2_000)), 1));
-        misses.heard_relay(Duration::from_secs(2), at(2_000));
-        assert!(!misses.may_hold(tenant, at(2_000)), "its relay has lost the store");
+        assert!(misses.release(0, at(2_499)).is_empty());
+        assert_eq!((misses.deadline(), misses.release(0, at(2_500)).len()), (Some(at(2_500)), 1));
+        misses.heard_relay(Duration::from_secs(3), at(3_000));
+        assert!(!misses.may_hold(tenant, at(3_000)), "its relay has lost the store");
     }
 }
