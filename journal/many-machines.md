@@ -98,7 +98,14 @@ One machine cannot tell: [its cores are full](full-cores.md) at under half of th
 **The question.** A boot now takes fewer round trips between namespaces with slow links. Does that shorten the tail at the full load? And does `corvale-faults` pass there?
 No build has passed it at that load.
 
-**The answer** is that [no run passed](../docs/performance.md#the-full-load-on-96-machines), so neither question has a yes. The seeds were 701 to 704, in the table's order.
+**The answer** is that no run passed, so neither question has a yes. The seeds were 701 to 704, in the table's order. In each run a machine lost 1.2 to 2 cores to its hypervisor.
+
+| workload | time to effect: p50, p99 | a bare round trip: p50, p99 | first try | result |
+|---|---|---|---|---|
+| `corvale` | 46, 341 | 4.7, 45 | 99.73% | **invalid;** 194 connections broke, and 127 were dropped |
+| `corvale-failover` | 78, 630 | 5.6, 35 | 99.80% | **invalid;** 8 broke |
+| `corvale-faults` | 45, 9,067 | 4.7, 40 | 99.73% | **invalid;** 6 broke, and 9 were dropped |
+| `corvale` | 37, 178 | 4.6, 35 | 99.85% | **failed:** 82 broke. A connection cost 301 µs |
 
 - These were other machines, with a longer tail: the bare round trip's p99 was 35 to 45 ms, against 25 in the earlier run that passed. We replaced none, and did not run 72539306 beside it. So a regression is not ruled out.
 - In the one valid run the median boot took 55 ms, a move 28 and a write 10. That is 12, 6 and 2 median round trips, against 13, 6 and 3. We had expected more from the fewer steps.

@@ -6,3 +6,90 @@ At 250,000 new connections a second, what does a change wait for, and how far is
 make `corvale` pass there? One machine cannot tell. [Its cores are full](full-cores.md) at under half of that load, its round trips cost nothing, and none of its parts stalls alone.
 
 The smallest cluster that carries the load has about 90 virtual machines of 4 cores, because each passes about 50,000 packets a second.
+
+## The answer
+
+**The full load is still not held.** No run at 250,000 a second passed, before or after. The waits for strangers are gone, and the typical change is two to three times its limit on the better machines, where it was four to five.
+What stands in the way now is the machines' links: in every such run on those, at least one machine lost half of its cores, and its bare packets then queued for 14 s or more. At 100,000 a second the same machines pass.
+
+## Every run
+
+All have 4,000 hosts and 16 gateways, and each is one run. The machines' network is a tunnel in user space, their processors differ by a factor of 2, and each cluster had other machines.
+Times are p50 and p99 in ms. A run's name leads to its whole table. [The limit](the-limit.md) is counted for each change from bare round trips in the same run, so a jammed link raises it too.
+
+| run | build | machines × cores | time to effect | the limit | first try | broken; failed | longest bare round trip | verdict |
+|---|---|---|---|---|---|---|---|---|
+| [before 1](runs/0.5.0/before-1.md) | 0.4.0 | 96 × 4 | 173; 19,404 | 36; 491 | 94.9% | 3,171; 91,148 | 2.7 s | invalid |
+| [before 2](runs/0.5.0/before-2.md) | 0.4.0 | 108 × 4 | 160; 3,639 | 36; 402 | 92.5% | 1,275; 14,851 | 2.3 s | invalid |
+| the same for 42 s, with idle cores kept spinning | 0.4.0 | 108 × 4 | 270; 4,982 | 41; 132 | 88.4% | 3,672; 55,769 | 1.1 s | invalid |
+| [halfway](runs/0.5.0/halfway.md) | 0ad0f511 | 14 × 4, 76 × 8 | 37; never | 16; 8,858 | 98.6% | 3,591; 203,429 | 20 s | failed |
+| [after 1](runs/0.5.0/after-1.md) | a4a2c2cb | 14 × 4, 78 × 8 | 64; never | 29; 1,648 | 95.3% | 10,368; 543,866 | 25 s | failed |
+| [after 2](runs/0.5.0/after-2.md) | a4a2c2cb | 14 × 4, 102 × 8 | 78; 23,952 | 27; 1,919 | 94.4% | 4,515; 287,788 | 15 s | failed |
+| [after 3](runs/0.5.0/after-3.md) | a4a2c2cb | 14 × 4, 86 × 8 | 319; never | 46; 22,642 | 83.2% | 22,721; 1,646,137 | 41 s | failed |
+| [its machines and seed](runs/0.5.0/old-beside-after-3.md) | 0.4.0 | the same | 364; never | 40; 34,172 | 81.4% | 28,989; 2,121,835 | 57 s | failed |
+| [100,000 a second](runs/0.5.0/after-100000.md) | a4a2c2cb | the same | 23; 214 | 9.6; 89 | 99.82% | 0; 0 | 0.5 s | **passed** |
+
+No run leaked, wrongly allowed, mistranslated, looped or duplicated a packet, or lost a write. From the second run on, each control process had a machine of its own. The worst machines were left out before each run but "halfway" and "after 1",
+which dealt the load by each machine's cost. The runs of 0.4.0 had the new benchmark and its timing stamps.
+
+**Only one pair shares its machines, and both of its runs collapsed.** So the table does not show how much of the gain from "before" to "halfway" is the product's, and how much is the larger machines'. The phases below do show which waits have gone.
+
+**A mistake.** The build of the optimised agent failed unseen, so every run of a4a2c2cb had the plain `release` agent. Its hosts used 134 cores where 0.4.0's used 111.
+
+## The phases
+
+The typical change, in ms since it was due.
+
+| | before 2 | halfway | after 1 |
+|---|---|---|---|
+| a bare round trip: control plane; fleet | 2.9; 9.7 | 1.6; 5.9 | 2.1; 12 |
+| a write in the store; a read in the store | 9.7; 13 | 5.6; 3.4 | 6.7; 3.9 |
+| a write's p99 in the server's queue | 51 | 2.7 | 2.1 |
+| **a boot:** the store answers | 17 | 10 | 11 |
+| its own host applies it | 34 | 16 | 18 |
+| `ACTIVE` is read; its p99 | **275; 1,029** | 32; 79 | 38; 109 |
+| the last probe between VMs | 166 | 46 | 69 |
+| in effect; the limit | 377; 51 | 50; 21 | 79; 37 |
+| boots in which `ACTIVE` came last | 58% | 6% | 1% |
+| **a move:** in effect; the limit | 100; 29 | 29; 14 | 52; 25 |
+| **an edit on most hosts:** half of the relays have it; the last | 15; 35 | 12; 15 | 11; 14 |
+| half of the hosts; 90%; the last | 31; 67; **405** | 24; 32; 68 | 27; 39; 117 |
+| in effect; the limit | 421; 65 | 69; 20 | 140; 46 |
+
+| % of the cores' time on machines with hosts | Meshgate computes | it sends | the benchmark | the tunnel, and others | stolen | disk | idle |
+|---|---|---|---|---|---|---|---|
+| before 2 | 15 | 12 | 7 | 29 | 14 | 0 | 23 |
+| halfway | 9 | 8 | 6 | 18 | 12 | 0 | 47 |
+| after 1 | 16 | 10 | 6 | 18 | 10 | 0 | 40 |
+
+**Why the last were last.** In "halfway", 38 of the slowest 41 changes ended at one machine, and so did all but one of the broken connections that were located. In "after 1", three machines had 10,127 of 10,278.
+Their queues were nearly all on the way in, while half of their cores were idle or stolen. The benchmark finds a violation whose bare packets passed in every run: 1, 151, 31 and 34 broken connections. Those were not traced. The five examples of "after 1" each have an end on a jammed machine, and the one of "halfway" has none.
+
+## What stands in the way of each target
+
+| target | now | in the way |
+|---|---|---|
+| Three runs pass, with 99.99% at the first try | none passes | A machine with hosts receives 20,000 to 30,000 datagrams a second, at seven for a connection, and one that loses half its cores cannot take them. Which machines those are changes from run to run. Agents [now shed for such a link](stalls.md), but only once a queue of 1 s stands, and open connections break by then. Fewer datagrams would help most: several packets in one, and an outside that is emulated beside each gateway. |
+| Each kind within twice its limit | 1.7 to 4.1 at p50, and 2.0 to 6.0 at p99, in the run that passed | An edit spends 60 to 78% of its time between 90% of the hosts and the last, which is on a machine whose cores are stolen. A boot spends two thirds on its first packets, after its host has it. |
+| A p99 of 250 ms | 214 for all kinds at 100,000 a second; boots 260, rules 341 | the same |
+| A short stall moves nobody in crowds | 900 to 2,700 moves a run | [Moves were made cheap and not rare](stalling-relays.md): they needed 3 to 57 handshakes. 0.4.0 had 1, 5,822, 1,589 and 0. |
+
+## 1,000 changes a second
+
+`corvale-churn` for 42 s at 25,000 connections a second, with its burst of 20,000 ports. Both runs failed.
+
+| | [halfway](runs/0.5.0/halfway-churn.md) | [after](runs/0.5.0/after-churn.md) |
+|---|---|---|
+| writes saved; refused; unknown | 83,628; 60,300; 7,481 | 99,501; 4,207; 0 |
+| a write: p50; p99 | 229; 8,749 | 82; 5,267 |
+| violations | 1,018 | 0 |
+| a small tenant's change: p50 | 115 | 118 |
+
+The first run's coordinator probably ran out of files, so its burst is no measure of the product. In the second, the steady load held: ten seconds in, a change took 121 ms, and 253 at p99. The burst is what fails: its writes are refused with 429.
+Relays then use 0.7 of a core each, and hosts 91 cores for changes and probes. The limit is 56 ms there, because the relays' own links are busy.
+
+## Wrong guesses
+
+- **That stolen time was the price of waking a sleeping core.** A pure CPU load on all machines lost 1%, and the benchmark 14%. But keeping every core spinning made all worse, and the loss stayed. It follows the rate of packets.
+- **That a short CPU test picks the good machines.** The worst two of the first run had passed it. Nor did one run pick them for the next: after the 16 worst were left out, others jammed.
+- **That 8 cores would absorb a stall.** They ended the full cores, and let each machine be given more packets than its tunnel carries.
