@@ -12,5 +12,6 @@
 - [Any project reached the floating IPs of an external network that it could not see](private-external-network.md)
 - [A public virtual IP went to another project while its holder's host was cut off](public-virtual-ip-changes-project.md)
 - [A switched guest went back to Neutron's bridge when it was stopped and started](switched-guest-returns-to-neutron.md)
+- [Two faults of `make smoke`](two-faults-of-the-brief-check.md)
 - [A server took an agent that it could not hear for one that was gone](unknown-hosts.md)
 - [A virtual IP went to another project while its holder's host was cut off](virtual-ip-with-a-cut-off-holder.md)
