@@ -74,6 +74,13 @@ Their queues were nearly all on the way in, while half of their cores were idle 
 | A p99 of 250 ms | 214 for all kinds at 100,000 a second; boots 260, rules 341 | the same |
 | A short stall moves nobody in crowds | 900 to 2,700 moves a run | [Moves were made cheap and not rare](stalling-relays.md): they needed 3 to 57 handshakes. 0.4.0 had 1, 5,822, 1,589 and 0. |
 
+## One machine
+
+[Three pairs of runs](../docs/performance.md#4000-hosts-on-one-machine) at 20,000 a second show no gain in time beyond the noise, and 4 to 6% less CPU. The target of 600 µs had no attempt, and 50,000 a second was not run.
+One run had 998 moves between relays with no fault, where 0.4.0 had none. With 18 quiet cores, a stall of 592 ms gave 672 ms of silence, and nothing failed. On four busy cores the same script broke 670 and 3,012 connections.
+
+**The agent's profile was void in those runs.** A new version changes every symbol, so it was recorded again. But that build had other Cargo settings, which change the symbols too. The committed one is a third, from a plain checkout, and has not been timed.
+
 ## 1,000 changes a second
 
 `corvale-churn` for 42 s at 25,000 connections a second, with its burst of 20,000 ports. Both runs failed.
