@@ -69,20 +69,44 @@ lint-python:
 test: ## Run the lints and all tests, and count those that this machine cannot run
 	@tests/tally $(MAKE) --no-print-directory test-steps
 
-test-steps: bin/etcd
-	@for tool in fmt clippy; do \
-		if $(CARGO) $$tool --version >/dev/null 2>&1; then $(MAKE) --no-print-directory lint-$$tool || exit; \
-		else echo "SKIPPED cargo-$$tool: it needs Rust's component for \`cargo $$tool\`"; fi; \
-	done
+# The steps of a stage run side by side, and each prints its output and its time when it has ended.
+STAGE := --no-print-directory --jobs --output-sync --keep-going
+test-steps:
+	@$(MAKE) $(STAGE) $(addprefix timed-step-,build fmt clippy python hooks guest etcd)
+	@$(MAKE) $(STAGE) $(addprefix timed-step-,computing waiting)
+	@$(MAKE) $(STAGE) timed-step-packaged
+
+timed-step-%:
+	@began=$$(date +%s); $(MAKE_COMMAND) --no-print-directory step-$*; status=$$?; \
+		echo "The step '$*' took $$(($$(date +%s) - began)) s."; exit $$status
+
+step-build:
+	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
+
+# Cargo locks a target folder while it builds, so the lints have their own.
+step-fmt step-clippy: step-%:
+	@if $(CARGO) $* --version >/dev/null 2>&1; then CARGO_TARGET_DIR=$(TARGET)/lint nice $(MAKE) --no-print-directory lint-$*; \
+	else echo "SKIPPED cargo-$*: it needs Rust's component for \`cargo $*\`"; fi
+
+step-python:
 	@if command -v ruff >/dev/null && command -v mypy >/dev/null; then $(MAKE) --no-print-directory lint-python; \
 	else echo "SKIPPED make-lint-python: it needs the programs in tests/lint/requirements.txt"; fi
+
+step-hooks:
 	@if python3 -c 'import tomllib' 2>/dev/null; then $(MAKE) --no-print-directory hooks; \
 	else echo "SKIPPED make-hooks: it needs Python 3.11"; fi
-	@# Without its guest, a test that needs one says that it was skipped.
+
+# Without its guest, a test that needs one says that it was skipped.
+step-guest:
 	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
+
+step-etcd: bin/etcd
 	cd etcd && CGO_ENABLED=0 go test -buildvcs=false -vet=off .
-	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
-	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
+
+step-computing step-waiting: step-%:
+	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast --config 'target."cfg(unix)".runner=["$(CURDIR)/tests/lane", "$*"]'
+
+step-packaged:
 	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent
 
 explore: ## Run the simulator on 2,500 seeds of each of its kinds; ARGS='--help' for options

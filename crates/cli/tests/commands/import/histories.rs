@@ -1,6 +1,7 @@
 //! Random histories in Neutron. A second cloud makes them, and its lists are served under ids like Neutron's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
 
 use meshgate_client::Method;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -156,11 +157,15 @@ fn send_any(source: &Cloud, random: &mut StdRng, public: &str) -> Option<u16> {
 #[test]
 fn after_each_stretch_of_a_random_history_an_import_ends_with_what_neutron_has() {
     let seeds = std::env::var("MESHGATE_SEED").map_or(SEEDS.into(), |it| vec![it.parse().unwrap()]);
-    seeds.into_iter().for_each(play);
+    thread::scope(|scope| {
+        for seed in seeds {
+            let named = thread::Builder::new().name(format!("MESHGATE_SEED={seed}"));
+            named.spawn_scoped(scope, move || play(seed)).unwrap();
+        }
+    });
 }
 
 fn play(seed: u64) {
-    println!("MESHGATE_SEED={seed}");
     let (both, mut random) =
         (Move::out_of(Neutron::serving(r#"{"quotas": []}"#)), StdRng::seed_from_u64(seed));
     let source = Cloud::up("--hosts 1 --gateways 1 --store-replicas 1");
