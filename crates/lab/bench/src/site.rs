@@ -178,7 +178,8 @@ impl Site {
 fn shape(plan: &Plan, args: &BenchArgs) -> Shape {
     let fleet = &plan.spec.fleet;
     let usual =
-        Shape::new(fleet.hosts as usize, fleet.gateways as usize, fleet.store_replicas as usize);
+        Shape::new(fleet.hosts as usize, fleet.gateways as usize, fleet.store_replicas as usize)
+            .in_zones(fleet.zones as usize);
     Shape {
         api_servers: args.api_servers.map_or(usual.api_servers, usize::from),
         relays: args.relays.map_or(usual.relays, usize::from),

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt::Write};
 use meshgate_launcher::Scheduling;
 
 use crate::report::{
-    MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict, WeightedSpread,
-    WriteFlood,
+    FalseAlarms, MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict,
+    WeightedSpread, WriteFlood,
 };
 
 /// The most cases of one violation that are printed.
@@ -138,9 +138,12 @@ fn write_flood(flood: &WriteFlood) -> Section {
 }
 
 fn failover(report: &Report) -> Section {
+    let FalseAlarms { calm_s, elections, moves } = report.false_alarms;
+    let calm = number(calm_s);
     let mut rows = vec![
         row("store elections", report.store_elections.to_string()),
         row("agent reconnections", report.agent_reconnections.to_string()),
+        row("false alarms", format!("{elections} elections and {moves} moves in {calm} calm s")),
     ];
     for fault in report.after_faults.iter().filter(|fault| fault.changes > 0) {
         let (slowest, changes) = (millis(fault.slowest_ms), fault.changes);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_workload::{Action, End, Plan, Spec, Victims};
+use meshgate_workload::{Action, End, Plan, Spec, Victims, spec::Target};
 
 const CORVALE: &str = include_str!("../../../../workloads/corvale.toml");
 const FAULTS: &str = include_str!("../../../../workloads/corvale-faults.toml");
@@ -145,4 +145,26 @@ fn errors_name_the_key_in_one_line() {
         let error = load(text, 1.0, &[set]).unwrap_err();
         assert!(error.contains(key) && !error.contains('\n'), "{error}");
     }
+}
+
+#[test]
+fn a_lost_zone_is_hit_at_once_and_no_change_needs_it_meanwhile() {
+    let plan = plan(include_str!("../../../../workloads/corvale-zones.toml"), 0.05, &[]);
+    let [agents, control, ..] = &plan.faults[..] else { panic!("too few faults") };
+    assert_eq!((control.at, &control.victims), (agents.at, &Victims::Control(Target::Zone)));
+    let Victims::Agents(lost) = &agents.victims else { panic!("no agents") };
+    assert_eq!(lost.len(), 67 + 1);
+    let is_lost = |vm, at| plan.host_at(vm, at).is_some_and(|host| lost.contains(&host));
+    let mut relaunched = 0;
+    for change in plan.changes.iter().filter(|it| (agents.at..agents.until).contains(&it.at)) {
+        match change.action {
+            Action::Delete { vm } => relaunched += u32::from(is_lost(vm, change.at)),
+            Action::Boot { vm } | Action::Move { vm, .. } => assert!(!is_lost(vm, change.at + 1)),
+            _ => {}
+        }
+        for end in change.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]) {
+            assert!(!matches!(end, End::Vm(vm) if is_lost(vm, change.at + 1)), "{change:?}");
+        }
+    }
+    assert_eq!(relaunched, 100);
 }

@@ -58,7 +58,7 @@ impl Watch<'_> {
                 tell(Observation::Busiest(agents.clone()));
                 return agents;
             }
-            Victims::Control(Target::StoreLeader) => {
+            Victims::Control(Target::StoreLeader | Target::Zone) => {
                 tell(Observation::Leader(self.leader(planned).await))
             }
             Victims::Control(_) => {}
@@ -97,6 +97,7 @@ fn is_outage(plan: &Plan, fault: &Fault) -> bool {
     let replicas = plan.spec.fleet.store_replicas;
     let members = |fault: &Fault| match fault.victims {
         Victims::Control(Target::StoreLeader) => 1,
+        Victims::Control(Target::Zone) => replicas.div_ceil(plan.spec.fleet.zones),
         Victims::Control(Target::StoreMinority) => replicas / 2,
         Victims::Control(Target::StoreMajority | Target::StoreAll | Target::ControlAll) => replicas,
         _ => 0,

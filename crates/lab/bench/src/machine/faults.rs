@@ -65,12 +65,22 @@ pub(super) async fn inflict_all(
 }
 
 async fn victims(site: &Site, spoke: &Spoke, fault: u32, planned: &Victims) -> Vec<ProcessId> {
-    if !matches!(planned, Victims::Busiest { .. } | Victims::Control(Target::StoreLeader)) {
+    if !matches!(
+        planned,
+        Victims::Busiest { .. } | Victims::Control(Target::StoreLeader | Target::Zone)
+    ) {
         return possible_victims(site, planned);
     }
     match spoke.observation(fault).await {
         Some(Observation::Busiest(agents)) => {
             agents.into_iter().map(|agent| site.process_of(agent)).collect()
+        }
+        // The worst case: the store's members are dealt to the zones so that the leader is in the lost one.
+        Some(Observation::Leader(leader)) if *planned == Victims::Control(Target::Zone) => {
+            let zones = site.plan.spec.fleet.zones as usize;
+            let mut victims = possible_victims(site, planned);
+            victims.retain(|id| id.role != Role::Store || id.index % zones == leader % zones);
+            victims
         }
         Some(Observation::Leader(member)) => vec![Role::Store.at(member)],
         None => Vec::new(),
@@ -89,10 +99,13 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
         Victims::Control(Target::StoreMinority) => all(Role::Store).take(minority).collect(),
         Victims::Control(Target::StoreMajority) => all(Role::Store).skip(minority).collect(),
         Victims::Control(Target::StoreAll | Target::StoreLeader) => all(Role::Store).collect(),
-        Victims::Control(target @ (Target::ControlHalf | Target::ControlAll)) => all(Role::Api)
-            .chain(all(Role::Relay))
-            .filter(|id| target.hits_server(id.index))
-            .collect(),
+        Victims::Control(target @ (Target::ControlHalf | Target::ControlAll | Target::Zone)) => {
+            all(Role::Api)
+                .chain(all(Role::Relay))
+                .filter(|id| site.plan.spec.fleet.hits_server(*target, id.index))
+                .chain(all(Role::Store).filter(|_| *target == Target::Zone))
+                .collect()
+        }
         Victims::Control(Target::OneRelay) => vec![Role::Relay.at(0)],
         Victims::Control(Target::Hosts | Target::Gateways) => Vec::new(),
     }

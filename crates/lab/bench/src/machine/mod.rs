@@ -6,6 +6,7 @@ mod attacker;
 mod cgroup;
 mod cores;
 mod disk;
+mod false_alarms;
 mod faults;
 mod meter;
 mod share;
@@ -82,10 +83,11 @@ pub(crate) async fn play(
             meter::footprints(&site.plan, cluster, clock),
             async { Ok(SystemLoad::read(site, clock).await) },
             async { Ok(cores::wake_ups(&site.plan, cluster, clock).await) },
+            async { Ok(false_alarms::count(&site.plan, cluster, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
         )
     };
-    let (downtime, cpu, footprints, load, wake_ups, ending) = tokio::select! {
+    let (downtime, cpu, footprints, load, wake_ups, false_alarms, ending) = tokio::select! {
         played = timeline => played?,
         never = send_heartbeats(site, spoke, &generator, clock) => match never {},
     };
@@ -114,6 +116,7 @@ pub(crate) async fn play(
         load,
         wake_ups,
         bare_sync,
+        false_alarms,
         counters: meter::counters(cluster).await.since(&counters_before),
         crashes: cluster.crashes(),
         coordinator: None,

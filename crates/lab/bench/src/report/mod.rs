@@ -53,6 +53,8 @@ pub struct Report {
     pub store_elections: u64,
     /// How often an agent opened another stream to a relay.
     pub agent_reconnections: u64,
+    #[serde(default)]
+    pub false_alarms: FalseAlarms,
     pub apply_ms: Spread,
     pub writes: Writes,
     /// One for each such event. Their writes count nowhere else.
@@ -191,6 +193,17 @@ pub struct Effects {
     pub logs_contradicted: u64,
     /// Changes that were refused while the store had a majority. Each counts as infinite.
     pub refused: u64,
+}
+
+/// What was done about failures while the workload had none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FalseAlarms {
+    /// How much of the run that was.
+    pub calm_s: f64,
+    /// By how much the store's Raft term rose.
+    pub elections: u64,
+    /// How often an agent left a relay that it took for silent, stale or behind.
+    pub moves: u64,
 }
 
 /// The timed changes that were due in the 5 s after a fault began.

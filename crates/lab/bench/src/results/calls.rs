@@ -37,7 +37,7 @@ pub(super) fn frozen(plan: &Plan, journal: &Journal) -> HashSet<ChangeIx> {
     for attempt in &journal.attempts {
         let Some(change) = attempt.change else { continue };
         ended.insert(change, attempt.sent_at + attempt.took);
-        if plan.faults.iter().any(|fault| holds(fault, attempt)) {
+        if plan.faults.iter().any(|fault| holds(plan, fault, attempt)) {
             frozen.insert(change);
         }
     }
@@ -49,15 +49,17 @@ pub(super) fn frozen(plan: &Plan, journal: &Journal) -> HashSet<ChangeIx> {
             frozen.insert(index);
         }
     }
-    let reads =
-        journal.status_reads.iter().filter(|read| plan.faults.iter().any(|it| holds(it, read)));
+    let reads = journal
+        .status_reads
+        .iter()
+        .filter(|read| plan.faults.iter().any(|it| holds(plan, it, read)));
     frozen.extend(reads.filter_map(|read| read.change));
     frozen
 }
 
-fn holds(fault: &Fault, attempt: &Attempt) -> bool {
+fn holds(plan: &Plan, fault: &Fault, attempt: &Attempt) -> bool {
     fault.kind == FaultKind::Pause
-        && matches!(fault.victims, Victims::Control(target) if target.hits_server(attempt.server))
+        && matches!(fault.victims, Victims::Control(target) if plan.spec.fleet.hits_server(target, attempt.server))
         && fault.at <= attempt.sent_at + attempt.took
         && attempt.sent_at < fault.until
 }

@@ -103,7 +103,9 @@ impl<'a> EffectTimes<'a> {
                 slowest_unfrozen: slowest.map(|it| self.describe(&it.what)).unwrap_or_default(),
             }
         };
-        self.plan.faults.iter().map(after).collect()
+        // A lost zone is two faults.
+        let events = self.plan.faults.chunk_by(|a, b| (a.at, &a.label) == (b.at, &b.label));
+        events.map(|faults| after(&faults[0])).collect()
     }
 
     pub fn probed(&self, during: &Range<Micros>) -> ProbedEffects {

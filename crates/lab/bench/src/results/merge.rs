@@ -98,6 +98,7 @@ impl MachineResult {
         self.agent_rss_bytes.extend(other.agent_rss_bytes);
         self.counters.merge(other.counters);
         self.crashes.extend(other.crashes);
+        self.false_alarms.moves += other.false_alarms.moves;
         self.attacks += other.attacks;
         self.uncovered_sockets.merge(other.uncovered_sockets);
         self.tables.merge(other.tables);
@@ -145,6 +146,7 @@ impl Run<'_> {
             effect_ms: self.effects.effects(&self.measured),
             probed_effect_ms: self.effects.probed(&self.measured),
             after_faults: self.effects.after_faults(),
+            false_alarms: self.sum.false_alarms,
             store_elections: self.coordinator.store_elections,
             agent_reconnections: self
                 .sum

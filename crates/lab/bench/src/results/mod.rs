@@ -39,7 +39,7 @@ use crate::{
 
 const EXTENSION: &str = "result";
 /// Raise the number when any type in the file changes.
-const MAGIC: &[u8] = b"meshgate result 4\n";
+const MAGIC: &[u8] = b"meshgate result 5\n";
 
 /// What one machine found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +72,7 @@ pub(crate) struct MachineResult {
     pub uncovered_sockets: Findings,
     pub tables: HeldTables,
     pub counters: Counters,
+    pub false_alarms: report::FalseAlarms,
     /// Processes that ended when no fault asked them to.
     pub crashes: Vec<String>,
     /// On machine 0.

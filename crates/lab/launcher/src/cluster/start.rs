@@ -38,7 +38,10 @@ impl Cluster {
         // No agent outlives a cluster, so an empty store is a new cloud.
         records::found(cluster.admin(), options.start_timeout).await?;
         let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
-        for agent in records::register(cluster.admin(), &agents, options.start_timeout).await? {
+        let shape = options.layout.shape();
+        for agent in
+            records::register(cluster.admin(), shape, &agents, options.start_timeout).await?
+        {
             renew_credentials(options, &cluster.0.folders, agent)?;
         }
         if options.machine == 0 {

@@ -5,6 +5,7 @@ mod machine;
 mod shares;
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
@@ -26,6 +27,9 @@ pub struct Shape {
     pub store_replicas: usize,
     pub api_servers: usize,
     pub relays: usize,
+    /// The processes of each role are dealt to the zones in turn.
+    #[serde(default)]
+    pub zones: Option<NonZeroUsize>,
     /// How many machines run nothing but the control plane. `None` decides by their number.
     pub control_machines: Option<usize>,
 }
@@ -34,7 +38,20 @@ impl Shape {
     /// A fleet of this size, with the usual number of API servers and relays.
     pub fn new(hosts: usize, gateways: usize, store_replicas: usize) -> Self {
         let relays = hosts.div_ceil(HOSTS_PER_RELAY).clamp(2, 32);
-        Self { hosts, gateways, store_replicas, api_servers: 2, relays, control_machines: None }
+        let (zones, control_machines) = (None, None);
+        Self { hosts, gateways, store_replicas, api_servers: 2, relays, zones, control_machines }
+    }
+
+    /// The same fleet in so many zones, each with as many API servers and relays as the others.
+    pub fn in_zones(self, zones: usize) -> Self {
+        let [api_servers, relays] =
+            [self.api_servers, self.relays].map(|count| count.next_multiple_of(zones));
+        Self { api_servers, relays, zones: NonZeroUsize::new(zones).filter(|_| zones > 1), ..self }
+    }
+
+    /// The name of a process's zone.
+    pub fn zone_of(&self, id: ProcessId) -> Option<String> {
+        self.zones.map(|zones| format!("zone-{}", id.index % zones))
     }
 
     /// The number of processes with this role.

@@ -33,7 +33,11 @@ pub(super) fn assign(
     let first = if reserved == 0 && count - shared >= 2 { shared } else { reserved };
     let best = capacities[first..].iter().copied().fold(0.0, f64::max);
     let fit: Vec<_> = (first..count).filter(|&machine| capacities[machine] >= best).collect();
-    assigned.extend((0..shape.gateways).map(|nth| fit[nth * fit.len() / shape.gateways]));
+    let zones = shape.zones.map_or(1, usize::from);
+    assigned.extend((0..shape.gateways).map(|nth| {
+        let own = in_zone_of(nth, zones, &fit);
+        own[nth * own.len() / shape.gateways]
+    }));
 
     let mut room: Vec<f64> = machines
         .iter()
@@ -50,8 +54,9 @@ pub(super) fn assign(
             room[machine] = 0.0;
         }
     }
-    assigned
-        .extend(loads.map_or_else(|| in_proportion(shape.hosts, &room), |it| by_load(it, &room)));
+    assigned.extend(
+        loads.map_or_else(|| in_proportion(shape.hosts, &room), |it| by_load(it, &room, zones)),
+    );
     assigned
 }
 
@@ -71,15 +76,23 @@ fn reserve(shape: &Shape, machines: &[Machine], control: usize) -> usize {
     needed.count().min(count / 4).max(replicas)
 }
 
+/// The machines are dealt to the zones in turn too. A zone that has none of these shares them all.
+fn in_zone_of(agent: usize, zones: usize, machines: &[usize]) -> Vec<usize> {
+    let own: Vec<_> = machines.iter().copied().filter(|it| it % zones == agent % zones).collect();
+    if own.is_empty() { machines.to_vec() } else { own }
+}
+
 /// The busiest host first, each to the machine that it leaves least full.
-fn by_load(loads: &[u32], room: &[f64]) -> Vec<usize> {
+fn by_load(loads: &[u32], room: &[f64], zones: usize) -> Vec<usize> {
+    let open: Vec<_> = (0..room.len()).filter(|&machine| room[machine] > 0.0).collect();
+    let by_zone: Vec<_> = (0..zones).map(|zone| in_zone_of(zone, zones, &open)).collect();
     let mut hosts: Vec<_> = (0..loads.len()).collect();
     hosts.sort_by_key(|&host| Reverse(loads[host]));
     let (mut machine_of, mut sums) = (vec![0; loads.len()], vec![0.0; room.len()]);
     for host in hosts {
         let load = f64::from(loads[host]);
         let fullness = |&machine: &usize| (sums[machine] + load) / room[machine];
-        let open = (0..room.len()).filter(|&machine| room[machine] > 0.0);
+        let open = by_zone[host % zones].iter().copied();
         machine_of[host] =
             open.min_by(|a, b| fullness(a).total_cmp(&fullness(b))).unwrap_or_default();
         sums[machine_of[host]] += load;

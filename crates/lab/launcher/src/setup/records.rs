@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meshgate_client::{Client, Request};
 use serde_json::{Value, json};
 
-use crate::{Place, ProcessId};
+use crate::{Place, ProcessId, Shape};
 
 /// The name of the external network.
 pub const PUBLIC_NETWORK: &str = "public";
@@ -26,12 +26,16 @@ pub(crate) async fn found(admin: &Client, start_timeout: Duration) -> Result<()>
 /// names have been retired before, and how often.
 pub(crate) async fn register(
     admin: &Client,
+    shape: &Shape,
     agents: &[Place],
     start_timeout: Duration,
 ) -> Result<Vec<(ProcessId, u32)>> {
     let mut retired = Vec::new();
     for agents in agents.chunks(HOSTS_PER_REQUEST) {
-        let host = |place: &Place| json!({"name": place.id.to_string(), "tunnel": place.address, "role": place.id.role});
+        let host = |&Place { id, address, .. }: &Place| {
+            let zone = shape.zone_of(id).unwrap_or_default();
+            json!({"name": id.to_string(), "tunnel": address, "role": id.role, "zone": zone})
+        };
         let hosts: Vec<_> = agents.iter().map(host).collect();
         let request = Request::post("/meshgate/v1/hosts", &json!({"hosts": hosts}));
         let outcome = admin.settle(0, &request, start_timeout).await;

@@ -141,6 +141,23 @@ impl Plan {
         self.spec.fleet.hosts + self.spec.fleet.gateways
     }
 
+    /// Whether an agent is in the zone that faults hit.
+    pub fn is_in_lost_zone(&self, agent: HostIx) -> bool {
+        let fleet = &self.spec.fleet;
+        fleet.is_in_lost_zone(agent.checked_sub(fleet.hosts).unwrap_or(agent))
+    }
+
+    /// Whether an agent's zone is lost while a change that is due `at` is made or checked, or was just before.
+    /// Such a change is planned without it, as Nova schedules around a dead zone.
+    pub fn is_lost_around(&self, agent: HostIx, at: Micros) -> bool {
+        const MARGIN: Micros = 5 * SECOND;
+        self.is_in_lost_zone(agent)
+            && self.spec.events.iter().filter(|event| event.loses_zone()).any(|event| {
+                let from = self.warm_at + micros(event.at_s());
+                from <= at + MARGIN && at <= from + micros(event.length_s()) + MARGIN
+            })
+    }
+
     /// An agent's name in the API.
     pub fn host_name(&self, host: HostIx) -> String {
         match host.checked_sub(self.spec.fleet.hosts) {

@@ -29,6 +29,8 @@ pub(super) enum What {
     Boot,
     /// A deletion, and a boot that takes over the address.
     Replace,
+    /// The same for a VM of the lost zone.
+    Relaunch,
     Move,
     /// One move of an evacuation that has `left` to go, this one included.
     Evacuate {
@@ -110,9 +112,9 @@ fn too_many(key: &str) -> SpecError {
 /// How many demands an event makes, and for which tenant.
 fn size(event: &Event) -> (u32, Whose) {
     match *event {
-        Event::Evacuate { vms: count, .. } | Event::RecycleTenants { count, .. } => {
-            (count, Whose::Largest)
-        }
+        Event::Evacuate { vms: count, .. }
+        | Event::Relaunch { vms: count, .. }
+        | Event::RecycleTenants { count, .. } => (count, Whose::Largest),
         Event::Boot { vms: count, tenant, .. }
         | Event::Flood { vms: count, tenant, .. }
         | Event::EditRouter { count, tenant, .. }
@@ -129,6 +131,7 @@ fn step(event: &Event, item: u32, count: u32) -> (What, f64) {
     let evenly = event.length_s() * f64::from(item) / f64::from(count);
     match *event {
         Event::Evacuate { .. } => (What::Evacuate { left: count - item }, evenly),
+        Event::Relaunch { .. } => (What::Relaunch, evenly),
         Event::Boot { .. } => (What::Boot, evenly),
         Event::EditRouter { .. } => (What::EditRoute, evenly),
         Event::EditFirewall { .. } => (What::EditRule, evenly),

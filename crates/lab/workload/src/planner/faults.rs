@@ -43,6 +43,12 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             }
             _ => continue,
         };
+        // A zone's agents and its part of the control plane are two faults, which begin together.
+        if victims == Victims::Control(Target::Zone) {
+            let agents = (0..plan.agents()).filter(|&agent| plan.is_in_lost_zone(agent));
+            let victims = Victims::Agents(agents.collect());
+            plan.faults.push(Fault { at, until, kind, victims, label: label.clone() });
+        }
         plan.faults.push(Fault { at, until, kind, victims, label });
     }
 }

@@ -7,8 +7,8 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::Random;
 use crate::{
-    Action, Change, EGRESS_GROUP, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, Path, Plan,
-    Probe, Protocol, Remote, Rule, SECOND, Vm, VmIx, route_destination,
+    Action, Change, EGRESS_GROUP, End, FloatingIp, FloatingIx, HostIx, Micros, OPEN_TCP_PORT, Path,
+    Plan, Probe, Protocol, Remote, Rule, SECOND, Vm, VmIx, route_destination,
 };
 
 const PROBERS: usize = 8;
@@ -166,7 +166,8 @@ impl Chooser<'_> {
             let call = |vm, address| Path { via: Some(address), ..open(End::Outside(gateway), vm) };
             self.paired(call(vm, address), other.map(|other| call(other.vm, other.address)))
         };
-        (first..gateways).chain(0..first).take(self.most).map(probe).collect()
+        let is_up = |gateway: &u32| !self.is_lost(self.plan.spec.fleet.hosts + gateway);
+        (first..gateways).chain(0..first).filter(is_up).take(self.most).map(probe).collect()
     }
 
     fn paired(&self, path: Path, control: Option<Path>) -> Probe {
@@ -195,7 +196,12 @@ impl Chooser<'_> {
 
     fn lasts(&self, vm: VmIx) -> bool {
         let (from, until) = self.needed();
-        self.plan.host_at(vm, from).is_some() && self.plan.host_at(vm, until).is_some()
+        let is_up = |at| self.plan.host_at(vm, at).is_some_and(|host| !self.is_lost(host));
+        is_up(from) && is_up(until)
+    }
+
+    fn is_lost(&self, agent: HostIx) -> bool {
+        self.plan.is_lost_around(agent, self.change.at)
     }
 
     fn stays_put(&self, vm: VmIx) -> bool {

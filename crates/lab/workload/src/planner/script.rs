@@ -127,6 +127,7 @@ impl<'a> Script<'a> {
         match self.demand.what {
             What::Boot => self.boot(),
             What::Replace => self.replace()?,
+            What::Relaunch => self.relaunch()?,
             What::Move => self.move_any()?,
             What::Evacuate { left } => self.evacuate(left)?,
             What::Bounce { nth } => {
@@ -179,6 +180,11 @@ impl<'a> Script<'a> {
         latest.is_none_or(|change| self.plan.change(change).at + REST <= self.demand.at)
     }
 
+    /// Whether a change that is due now would meet this host's zone while that is lost.
+    pub fn is_lost(&self, host: HostIx) -> bool {
+        self.plan.is_lost_around(host, self.demand.at)
+    }
+
     /// The wanted tenant, then those of ever higher rank in case it does not suit.
     pub fn candidates(&self) -> Vec<TenantIx> {
         let ranks =
@@ -195,7 +201,7 @@ impl<'a> Script<'a> {
         let mut tired = None;
         for _ in 0..DRAWS {
             let vm = *self.tenants[tenant as usize].live.choose(self.random)?;
-            if suits(self, vm) {
+            if suits(self, vm) && !self.vms[vm as usize].host.is_some_and(|it| self.is_lost(it)) {
                 let state = &self.vms[vm as usize];
                 if self.has_rested(state.placed_by.max(state.floated_by)) {
                     return Some(vm);

@@ -40,15 +40,29 @@ impl Script<'_> {
     }
 
     pub fn replace(&mut self) -> Option<()> {
-        let spare = |script: &Self, vm: VmIx| {
-            let tenant = script.plan.tenant(script.plan.vm(vm).tenant);
-            vm != tenant.appliance && !script.vms[vm as usize].cast
-        };
         let private =
-            |script: &Self, vm| spare(script, vm) && script.vms[vm as usize].floating.is_none();
+            |script: &Self, vm| script.is_spare(vm) && script.vms[vm as usize].floating.is_none();
         let old = self.candidates().into_iter().find_map(|tenant| {
-            self.draw_vm(tenant, private).or_else(|| self.draw_vm(tenant, spare))
+            self.draw_vm(tenant, private).or_else(|| self.draw_vm(tenant, Self::is_spare))
         })?;
+        self.boot_heir(old)
+    }
+
+    /// Replaces a VM of the lost zone by one with the same addresses on another host.
+    pub fn relaunch(&mut self) -> Option<()> {
+        let hosts = self.hosts.len() as HostIx;
+        let first = self.random.random_range(0..hosts);
+        let lost = (first..hosts).chain(0..first).filter(|&host| self.is_lost(host));
+        let old =
+            *lost.flat_map(|host| &self.hosts[host as usize]).find(|&&vm| self.is_spare(vm))?;
+        self.boot_heir(old)
+    }
+
+    fn is_spare(&self, vm: VmIx) -> bool {
+        vm != self.plan.tenant(self.plan.vm(vm).tenant).appliance && !self.vms[vm as usize].cast
+    }
+
+    fn boot_heir(&mut self, old: VmIx) -> Option<()> {
         let Vm { tenant, network, address, .. } = *self.plan.vm(old);
         let host = self.host_for(tenant, None)?;
         let heir = Vm { network, address, ..new_vm(self.plan, tenant, 0, host, self.random) };
@@ -223,7 +237,9 @@ impl Script<'_> {
     fn host_for(&mut self, tenant: TenantIx, not: Option<HostIx>) -> Option<HostIx> {
         let hosts = self.hosts.len() as HostIx;
         let placement = self.plan.spec.tenants.placement;
-        let open = |script: &Self, host: HostIx| Some(host) != not && !script.closed[host as usize];
+        let open = |script: &Self, host: HostIx| {
+            Some(host) != not && !script.closed[host as usize] && !script.is_lost(host)
+        };
         for _ in 0..DRAWS {
             let host = match placement {
                 Placement::Packed => {

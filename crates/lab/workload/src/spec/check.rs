@@ -6,6 +6,7 @@ type Checked = Result<(), SpecError>;
 
 const MAX_SECONDS: f64 = 7.0 * 24.0 * 3600.0;
 const MAX_HOSTS: u32 = 1_000_000;
+const MAX_ZONES: u32 = 16;
 const MAX_VMS: u32 = 4_000_000;
 const MAX_DELAY_MS: u32 = 10_000;
 const MAX_PACKETS_PER_S: f64 = 1e8;
@@ -41,6 +42,7 @@ impl Spec {
         within("fleet.gateways", self.fleet.gateways, 1, MAX_HOSTS)?;
         let replicas = [1, 3, 5, 7].contains(&self.fleet.store_replicas);
         require(replicas, "fleet.store_replicas", "1, 3, 5 or 7")?;
+        within("fleet.zones", self.fleet.zones, 1, MAX_ZONES)?;
         self.tenants.check()?;
         self.traffic.check()?;
         self.churn.check()?;
@@ -70,7 +72,11 @@ impl Spec {
             Event::Evacuate { .. } | Event::Bounce { .. } if self.fleet.hosts < 2 => {
                 return Err(SpecError::value("kind", "left out, unless fleet.hosts is 2 or more"));
             }
+            Event::Relaunch { .. } if !self.events.iter().any(Event::loses_zone) => {
+                return Err(SpecError::value("kind", "left out, unless a fault hits a zone"));
+            }
             Event::Evacuate { over_s, .. }
+            | Event::Relaunch { over_s, .. }
             | Event::Boot { over_s, .. }
             | Event::EditRouter { over_s, .. }
             | Event::EditFirewall { over_s, .. }
@@ -118,6 +124,9 @@ impl Spec {
                 let possible =
                     outage.target != Target::StoreMinority || self.fleet.store_replicas > 1;
                 require(possible, "target", "another: a store of one member has no minority")?;
+                let possible = outage.target != Target::Zone
+                    || self.fleet.zones.min(self.fleet.store_replicas) >= 3;
+                require(possible, "target", "another, unless there are 3 zones and store members")?;
             }
         }
         within("for_s", event.length_s(), 0.0, MAX_SECONDS)

@@ -12,6 +12,12 @@ pub enum Event {
         #[serde(default)]
         over_s: f64,
     },
+    Relaunch {
+        at_s: f64,
+        vms: u32,
+        #[serde(default)]
+        over_s: f64,
+    },
     Boot {
         at_s: f64,
         vms: u32,
@@ -136,13 +142,7 @@ pub enum Target {
     ControlHalf,
     ControlAll,
     OneRelay,
-}
-
-impl Target {
-    /// Whether it takes in both the API server and the relay with this index.
-    pub fn hits_server(self, index: usize) -> bool {
-        self == Self::ControlAll || self == Self::ControlHalf && index % 2 == 1
-    }
+    Zone,
 }
 
 /// How hosts or gateways are chosen for a fault.
@@ -170,6 +170,7 @@ impl Event {
     pub fn at_s(&self) -> f64 {
         match *self {
             Self::Evacuate { at_s, .. }
+            | Self::Relaunch { at_s, .. }
             | Self::Boot { at_s, .. }
             | Self::Bounce { at_s, .. }
             | Self::EditRouter { at_s, .. }
@@ -192,6 +193,7 @@ impl Event {
     pub fn length_s(&self) -> f64 {
         match *self {
             Self::Evacuate { over_s, .. }
+            | Self::Relaunch { over_s, .. }
             | Self::Boot { over_s, .. }
             | Self::EditRouter { over_s, .. }
             | Self::EditFirewall { over_s, .. }
@@ -210,10 +212,16 @@ impl Event {
         }
     }
 
+    /// Whether it takes a zone out.
+    pub fn loses_zone(&self) -> bool {
+        matches!(self, Self::Kill(it) | Self::Pause(it) | Self::Cut(it) if it.target == Target::Zone)
+    }
+
     /// A few words for a plot or a progress line.
     pub fn label(&self) -> String {
         match self {
             Self::Evacuate { vms, .. } => format!("evacuate {vms} VMs"),
+            Self::Relaunch { vms, .. } => format!("relaunch {vms} VMs"),
             Self::Boot { vms, .. } => format!("boot {vms} VMs"),
             Self::Bounce { vms, .. } => format!("bounce {vms} VMs"),
             Self::EditRouter { count, .. } => format!("edit {count} routes"),
@@ -245,6 +253,7 @@ impl Outage {
             Target::StoreMajority => "a store majority".into(),
             Target::StoreAll => "the whole store".into(),
             Target::ControlHalf => "half the control plane".into(),
+            Target::Zone => "a zone".into(),
             Target::OneRelay => "one relay".into(),
             Target::ControlAll => "the control plane".into(),
         };

@@ -10,6 +10,9 @@ pub use event::{Disk, Event, Outage, Pick, Target, Whose};
 pub use load::SpecError;
 use serde::{Deserialize, Serialize};
 
+/// The zone that faults hit. Probes from the outside prefer the first gateway, which is in zone 0.
+const LOST_ZONE: u32 = 1;
+
 /// A whole workload.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -52,6 +55,7 @@ pub struct Fleet {
     pub hosts_per_rack: u32,
     pub gateways: u32,
     pub store_replicas: u32,
+    pub zones: u32,
     pub hold_down_ms: u32,
     pub key_lifetime_s: u32,
 }
@@ -63,8 +67,26 @@ impl Default for Fleet {
             hosts_per_rack: 40,
             gateways: 16,
             store_replicas: 3,
+            zones: 1,
             hold_down_ms: 1000,
             key_lifetime_s: 24 * 3600,
+        }
+    }
+}
+
+impl Fleet {
+    /// Whether the host, gateway, API server or relay with this number is in the zone that faults hit.
+    pub fn is_in_lost_zone(&self, number: u32) -> bool {
+        number % self.zones == LOST_ZONE
+    }
+
+    /// Whether `target` takes in both the API server and the relay with this index.
+    pub fn hits_server(&self, target: Target, index: usize) -> bool {
+        match target {
+            Target::ControlAll => true,
+            Target::ControlHalf => index % 2 == 1,
+            Target::Zone => self.is_in_lost_zone(index as u32),
+            _ => false,
         }
     }
 }

@@ -51,6 +51,7 @@ impl Event {
     pub(super) fn items(&mut self) -> Option<(&'static str, &mut u32)> {
         match self {
             Self::Evacuate { vms, .. }
+            | Self::Relaunch { vms, .. }
             | Self::Boot { vms, .. }
             | Self::Bounce { vms, .. }
             | Self::Flood { vms, .. } => Some(("vms", vms)),

@@ -223,6 +223,11 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         status.reconnections,
     );
     counters.counter(
+        "control_suspicions",
+        "Times that it left a relay which seemed silent, stale or behind",
+        status.suspicions,
+    );
+    counters.counter(
         "control_handshakes",
         "Connections to relays that were dialled, those that stand by included",
         status.handshakes,
