@@ -104,18 +104,25 @@ fn a_loan_and_its_pair_end_when_the_lender_loses_the_address() {
 
 #[test]
 fn a_lender_is_not_put_to_use_until_its_loans_have_ended() {
-    fn bind(api: &mut Api, port: &str) -> (String, Value) {
-        api.sign_in("octavia");
-        (format!("PUT ports/{port}"), json!({"port": {"binding:host_id": "host-1"}}))
+    /// Who sends which request.
+    type Call = (&'static str, String, Value);
+    fn bind(_: &mut Api, port: &str) -> Call {
+        ("octavia", format!("PUT ports/{port}"), json!({"port": {"binding:host_id": "host-1"}}))
     }
-    type Way = fn(&mut Api, &str) -> (String, Value);
+    type Way = fn(&mut Api, &str) -> Call;
     let ways: [Way; 4] = [
         bind,
         |api, vip| {
             let router = api.create("router", json!({}));
-            (format!("PUT routers/{router}/add_router_interface"), json!({"port_id": vip}))
+            ("alice", format!("PUT routers/{router}/add_router_interface"), json!({"port_id": vip}))
         },
-        |_, vip| ("POST lbaas/loadbalancers".into(), json!({"loadbalancer": {"vip_port_id": vip}})),
+        |_, vip| {
+            (
+                "alice",
+                "POST lbaas/loadbalancers".into(),
+                json!({"loadbalancer": {"vip_port_id": vip}}),
+            )
+        },
         |api, vip| {
             let network = api.create("network", json!({}));
             let parent = api.port(&network);
@@ -128,10 +135,10 @@ fn a_lender_is_not_put_to_use_until_its_loans_have_ended() {
     for way in ways {
         let mut it = Scene::new();
         it.api.set("port", &it.amphora, pairs(&[VIP]));
-        let (request, body) = way(it.api.sign_in("alice"), &it.vip);
-        it.api.refused(&request, body.clone(), 409, "is lent");
+        let (caller, request, body) = way(it.api.sign_in("alice"), &it.vip);
+        it.api.sign_in(caller).refused(&request, body.clone(), 409, "is lent");
         it.api.sign_in("octavia").set("port", &it.amphora, pairs(&[]));
-        it.api.ok(&request, body);
+        it.api.sign_in(caller).ok(&request, body);
     }
 }
 
