@@ -13,7 +13,7 @@ use uuid::Uuid;
 
 use crate::{
     ranges::RangeSizes,
-    state::{Ipv4Pool, Key, Pool, Port, Quotas, Tenant},
+    state::{FormerServer, Ipv4Pool, Key, Pool, Port, Quotas, Tenant},
 };
 
 /// What belongs to no tenant: the fleet, the settings, the clock, and chance.
@@ -155,6 +155,15 @@ pub trait Cloud: Site {
             let ids =
                 tenant.ids(Key::Server(address)).chain(tenant.ids(Key::AbsentServer(address)));
             ids.map(|id| tenant.namer(id)).collect()
+        };
+        self.tenants().iter().flat_map(of).collect()
+    }
+
+    /// The records of former servers on this network, each with the tenant that stores it.
+    fn former_servers(&self, network: ObjectRef) -> Vec<(TenantId, FormerServer)> {
+        let of = |tenant: &Tenant| -> Vec<_> {
+            let all = tenant.all::<FormerServer>().filter(|it| it.1.network == network);
+            all.map(|it| (tenant.id(), it.1.clone())).collect()
         };
         self.tenants().iter().flat_map(of).collect()
     }

@@ -6,6 +6,7 @@
 
 mod contested;
 pub(crate) mod external_users;
+pub(crate) mod former_servers;
 mod former_subnets;
 mod ports;
 mod revisions;
@@ -31,6 +32,7 @@ impl Edit<'_> {
             lbaas::ports::follow(self, id, old)?;
             former_subnets::follow(self, id, old);
             servers::follow(self, id, old);
+            former_servers::follow(self, id, old);
             external_users::follow(self, id, old);
         }
         sharing::settle(self)?;

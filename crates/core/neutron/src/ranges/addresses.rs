@@ -134,7 +134,8 @@ fn add(
         *id == first.id || it.rank_for("network:router_gateway").is_some()
     };
     let ids = Vec::from_iter(provider.naming::<Subnet>(network.id).filter(may_use).map(|it| it.0));
-    let public = public::drawable(&provider, &ids).into_iter().find_map(|subnet| {
+    let kept = crate::invariants::former_servers::kept_public(edit, network, edit.id());
+    let public = public::drawable(&provider, &ids, &kept).into_iter().find_map(|subnet| {
         let address = claim(edit.claims, &subnet, owner)?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ipnet::IpNet;
-use meshgate_model::{FixedIp, Id, ObjectRef};
+use meshgate_model::{FixedIp, Id, ObjectRef, TenantId};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     access::Operation,
     directory,
     http::{Field, Result},
+    invariants::former_servers,
     state::{
         Access, Draw, Key, Network, Pool, PublicAddress, Resource, Subnet,
         numbers::{address_at, number_of},
@@ -41,12 +42,13 @@ pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
     Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
 }
 
-/// The same for each of these subnets, as a claim tries them: first without any address that is named as a server's.
-pub fn drawable(owner: &Tenant, ids: &[Id]) -> Vec<PublicSubnet> {
+/// The same for each of these subnets, as a claim tries them: first without any address that is named as a server's,
+/// and always without those that are `kept`.
+pub fn drawable(owner: &Tenant, ids: &[Id], kept: &[IpAddr]) -> Vec<PublicSubnet> {
     let mut all = Vec::new();
     for (draw, &id) in Draw::IN_ORDER.into_iter().flat_map(|it| ids.iter().map(move |id| (it, id)))
     {
-        let pools = drawn_from(owner, id, draw).iter().filter_map(Pool::ipv4).collect();
+        let pools = drawn_from(owner, id, draw, kept).iter().filter_map(Pool::ipv4).collect();
         let next = subnet(owner, id).map(|it| PublicSubnet { pools, ..it });
         all.extend(next.filter(|it| !all.contains(it)));
     }
@@ -54,7 +56,7 @@ pub fn drawable(owner: &Tenant, ids: &[Id]) -> Vec<PublicSubnet> {
 }
 
 /// A subnet's pools without the addresses at which guests are told of a server. Those are given only by name.
-fn drawn_from(owner: &Tenant, subnet: Id, draw: Draw) -> Vec<Pool> {
+fn drawn_from(owner: &Tenant, subnet: Id, draw: Draw, kept: &[IpAddr]) -> Vec<Pool> {
     let mut parts = Vec::new();
     for pool in owner.get::<Subnet>(subnet).into_iter().flat_map(|it| &it.pools) {
         let part = |start, end| {
@@ -70,7 +72,8 @@ fn drawn_from(owner: &Tenant, subnet: Id, draw: Draw) -> Vec<Pool> {
             Key::Server(address) | Key::AbsentServer(address) => Some(number_of(address)),
             _ => None,
         });
-        for named in BTreeSet::from_iter(named) {
+        let kept = kept.iter().filter(|&&it| !is_vast && pool.contains(it));
+        for named in BTreeSet::from_iter(named.chain(kept.map(|&it| number_of(it)))) {
             parts.extend(from.zip(named.checked_sub(1)).and_then(|it| part(it.0, it.1)));
             from = named.checked_add(1);
         }
@@ -119,6 +122,11 @@ impl External {
         self.owner.object_ref(self.network)
     }
 
+    /// The addresses of former servers, which a project may not have.
+    fn kept_from(&self, edit: &Edit<'_>, project: TenantId) -> Vec<IpAddr> {
+        former_servers::kept_public(edit, self.id(), project)
+    }
+
     pub fn has_subnet(&self, subnet: ObjectRef) -> bool {
         self.owner.naming::<Subnet>(self.network).any(|it| self.owner.object_ref(it.0) == subnet)
     }
@@ -144,10 +152,11 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
         let wish = Wish { owner: "network:router_gateway", ..wish };
-        let (space, limits) = (edit.nat_space.clone(), limits_for(edit, edit, caller));
+        let (space, limits) = (edit.nat_space.clone(), limits_for(edit, edit, caller, wish));
         let has_room = |address: Ipv4Addr| space.of(address.into()).free > 0;
         let holder = edit.object_ref(router);
-        for subnet in self.subnets_for(caller, wish)?.iter().filter(|_| wish.address.is_none()) {
+        let subnets = self.subnets_for(caller, wish, &self.kept_from(edit, edit.id()))?;
+        for subnet in subnets.iter().filter(|_| wish.address.is_none()) {
             if let Ok(address) = edit.claims.claim_with_room(subnet, &has_room, holder, limits) {
                 return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
             }
@@ -166,8 +175,8 @@ impl External {
         holder: Id,
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
-        let (holder, limits) = (edit.object_ref(holder), limits_for(edit, edit, caller));
-        self.claim_by(caller, wish, |subnet| {
+        let (holder, limits) = (edit.object_ref(holder), limits_for(edit, edit, caller, wish));
+        self.claim_by(caller, wish, &self.kept_from(edit, edit.id()), |subnet| {
             edit.claims.claim(subnet, wish.address, holder, limits)
         })
     }
@@ -181,9 +190,9 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<FixedIp> {
         let home = directory::tenant(edit.others(Guard::Derived), project);
-        let limits = limits_for(edit, &home, caller);
+        let limits = limits_for(edit, &home, caller, wish);
         let holder = (home.id(), edit.object_ref(port));
-        let public = self.claim_by(caller, wish, |subnet| {
+        let public = self.claim_by(caller, wish, &self.kept_from(edit, home.id()), |subnet| {
             edit.claims.claim_for_port(subnet, wish.address, holder, limits)
         })?;
         Ok(FixedIp { subnet: public.subnet.id, address: public.address.into() })
@@ -221,10 +230,11 @@ impl External {
             return Err(self.explain(ClaimError::Taken, wanted));
         }
         let holder = edit.object_ref(holder);
+        let kept = self.kept_from(edit, directory::tenant_id(project));
         let mut claim = |draw| {
             edit.claims.claim_ipv6(&Ipv6Request {
                 subnet: self.owner.object_ref(subnet),
-                pools: &drawn_from(&self.owner, subnet, draw),
+                pools: &drawn_from(&self.owner, subnet, draw, &kept),
                 wanted,
                 holder,
                 project: directory::tenant_id(project),
@@ -238,10 +248,11 @@ impl External {
         &self,
         caller: &Caller,
         wish: Wish<'_>,
+        kept: &[IpAddr],
         mut claim: impl FnMut(&PublicSubnet) -> Result<Ipv4Addr, ClaimError>,
     ) -> Result<PublicAddress> {
         let mut refusal = ClaimError::Exhausted(None);
-        for subnet in self.subnets_for(caller, wish)? {
+        for subnet in self.subnets_for(caller, wish, kept)? {
             match claim(&subnet) {
                 Ok(address) => {
                     return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
@@ -294,9 +305,9 @@ impl External {
             ClaimError::OverQuota(wait) => {
                 let message = format!(
                     "Quota exceeded for resources: ['public_address']. It counts floating IPs, \
-                     routers' addresses, and released addresses while they rest; unless it is set, \
-                     it is also a share of the free pool. This project may take back what it releases \
-                     at once. An admin can raise the quota. {}",
+                     routers' addresses, and released addresses while they rest or a subnet or port \
+                     names them; unless it is set, it is also a share of the free pool. This project may \
+                     take back what it releases at once. An admin can raise the quota. {}",
                     wait.map(retry).unwrap_or_default()
                 );
                 Error::conflict("OverQuota", message.trim_end())
@@ -304,7 +315,12 @@ impl External {
         }
     }
 
-    fn subnets_for(&self, caller: &Caller, wish: Wish<'_>) -> Result<Vec<PublicSubnet>> {
+    fn subnets_for(
+        &self,
+        caller: &Caller,
+        wish: Wish<'_>,
+        kept: &[IpAddr],
+    ) -> Result<Vec<PublicSubnet>> {
         let subnets = self.owner.naming::<Subnet>(self.network);
         let mut ids: Vec<_> =
             subnets.filter(|it| it.1.object.cidr.addr().is_ipv4()).map(|it| it.0).collect();
@@ -334,12 +350,13 @@ impl External {
             }
             let project = directory::tenant_id(&caller.project);
             if !caller.is_admin()
-                && self.owner.is_others_server(address.into(), project, Draw::LastResort)
+                && (kept.contains(&address.into())
+                    || self.owner.is_others_server(address.into(), project, Draw::LastResort))
             {
                 return Err(self.explain(ClaimError::Taken, Some(address.into())));
             }
         }
-        Ok(drawable(&self.owner, &ids))
+        Ok(drawable(&self.owner, &ids, kept))
     }
 }
 
@@ -350,10 +367,17 @@ fn outside_pools(address: IpAddr) -> Error {
 }
 
 /// Those of the project of `home`. An admin is stopped only by a number that was set for it, and an import by none.
-fn limits_for(edit: &Edit<'_>, home: &Tenant, caller: &Caller) -> ClaimLimits {
+fn limits_for(edit: &Edit<'_>, home: &Tenant, caller: &Caller, wish: Wish<'_>) -> ClaimLimits {
     let mut set = home.all::<crate::state::QuotaOverrides>().flat_map(|it| &it.1.limits);
     match !caller.is_admin() || !edit.is_import && set.any(|it| it.0 == "public_address") {
-        true => edit.cloud.default_quotas().public_addresses(home),
+        true => {
+            let ClaimLimits { quota, shares_from } =
+                edit.cloud.default_quotas().public_addresses(home);
+            let mut kept = former_servers::kept_by(edit, home);
+            kept.retain(|&it| wish.address.is_none_or(|wanted| wanted != it));
+            let less = |limit: Option<usize>| limit.map(|it| it.saturating_sub(kept.len()));
+            ClaimLimits { quota: less(quota), shares_from: less(shares_from) }
+        }
         false => ClaimLimits::default(),
     }
 }

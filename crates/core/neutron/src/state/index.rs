@@ -32,6 +32,8 @@ pub enum Key {
     Server(IpAddr),
     /// In place of that, the ports of guest projects that have named this address while nobody had it.
     AbsentServer(IpAddr),
+    /// The records of a server that had this address.
+    FormerServer(IpAddr),
     /// The port with this MAC on this network.
     Mac(Id, Mac),
     /// The interface of this router that has this address.
@@ -227,6 +229,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.extend([log.object.group, log.object.port].into_iter().flatten().map(names))
         }
         Resource::LogCopy(log) => keys.extend(log.object.group.map(names)),
+        Resource::FormerServer(it) => keys.push(Key::FormerServer(it.address)),
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)

@@ -28,7 +28,7 @@ pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use runs::Runs;
 pub(crate) use servers::Draw;
-pub use servers::{NamedServer, Namer};
+pub use servers::{FormerServer, NamedServer, Namer};
 pub use sharing::*;
 pub use tenant::Tenant;
 pub(crate) use tenant::{Entry, Totals};

@@ -191,6 +191,7 @@ resources! {
     #[schema(62)] BandwidthRule(super::BandwidthRule): shown, unsent, None;
     #[schema(63)] PacketRateRule(super::PacketRateRule): shown, unsent, None;
     #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
+    #[schema(65)] FormerServer(super::FormerServer): hidden, unsent, None;
     #[schema(1070, must_understand)] Log(Log): shown, sent, Some(("log", 1_000));
     #[schema(1071, must_understand)] LogCopy(LogCopy): hidden, sent_as_log, None;
     #[schema(1072, must_understand)] AddressGroup(AddressGroup): shown, sent, Some(("address_group", 100));

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, net::IpAddr};
 
 use ipnet::IpNet;
-use meshgate_model::{Id, TenantId};
-use meshgate_schema::Schema;
+use meshgate_model::{Id, ObjectRef, TenantId};
+use meshgate_schema::{Schema, Unknown};
 
 use super::{Key, Port, Resource, Subnet, Tenant};
 
@@ -18,6 +18,23 @@ pub struct NamedServer {
     /// The tenant of the project that had it when it was named, if any had.
     #[schema(2)]
     pub holder: Option<TenantId>,
+}
+
+/// An address that was given up while a subnet or a port of another tenant named it as a server's.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub struct FormerServer {
+    /// The address.
+    #[schema(1)]
+    pub address: IpAddr,
+    /// Its network, which for a floating IP is another tenant's.
+    #[schema(2)]
+    pub network: ObjectRef,
+    /// The tenant of the project that had it.
+    #[schema(3)]
+    pub holder: TenantId,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A project whose subnet or port names a server.

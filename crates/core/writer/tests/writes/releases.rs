@@ -479,6 +479,81 @@ fn an_address_that_a_guest_names_on_another_owners_network_is_given_out_last() {
     }
 }
 
+/// Gives a project a network of its own, whose subnet names a server.
+fn name_at_home(rig: &mut Rig, project: &str, server: &Value) -> Value {
+    let network = rig.create(project, "network", json!({}));
+    let subnet = json!({"network_id": network, "cidr": "10.1.0.0/29", "ip_version": 4,
+        "dns_nameservers": [server]});
+    json!({"id": rig.create(project, "subnet", subnet)})
+}
+
+#[test]
+fn a_full_pool_keeps_a_former_server_that_only_another_network_names() {
+    for (cidr, is_external) in [("10.0.0.0/29", false), ("198.19.0.0/29", true)] {
+        for holder in ["red", "admin", "blue"] {
+            let rig = &mut start();
+            let network = json!({"router:external": is_external, "shared": true});
+            let network = &rig.create("admin", "network", network);
+            rig.create(
+                "admin",
+                "subnet",
+                json!({"network_id": network, "cidr": cidr, "ip_version": 4}),
+            );
+            let (server, address) = vm(rig, holder, network);
+            vm(rig, "red", network);
+            let subnet = name_at_home(rig, "red", &address);
+            delete(rig, "port", &server);
+            rig.servers[0] = rig.boot(0);
+            (0..10).for_each(|_| hear(rig, &BOTH));
+            let drawn = drain(rig, "green", network);
+            assert!(drawn.len() == 3 && !drawn.contains(&address), "{cidr} {holder} {drawn:?}");
+            assert!(drain(rig, holder, network).contains(&address), "{cidr} {holder}");
+            assert!(!drain(rig, "green", network).contains(&address), "{cidr} {holder}");
+            delete(rig, "subnet", &subnet);
+            assert!(drain(rig, "green", network).contains(&address), "{cidr} {holder}");
+        }
+    }
+}
+
+#[test]
+fn a_stranger_keeps_no_address_by_naming_it() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, small("10.0.0.0/29"));
+    let (server, address) = vm(rig, "red", network);
+    name_at_home(rig, "blue", &address);
+    delete(rig, "port", &server);
+    hear(rig, &BOTH);
+    assert!(drain(rig, "green", network).contains(&address));
+}
+
+#[test]
+fn a_floating_ip_that_its_project_names_is_kept_and_counts_against_its_quota() {
+    let rig = &mut start();
+    let network = &rig.create("admin", "network", json!({"router:external": true, "shared": true}));
+    let subnet = json!({"network_id": network, "cidr": "198.19.0.0/29", "ip_version": 4});
+    rig.create("admin", "subnet", subnet);
+    let any = json!({"floating_network_id": network});
+    let (_, server) = run(rig, post("red", "floatingip", any.clone()));
+    let address = &server["floating_ip_address"];
+    let subnet = name_at_home(rig, "red", address);
+    delete(rig, "floatingip", &server);
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    let drawn = drain(rig, "green", network);
+    assert!(drawn.len() == 4 && !drawn.contains(address), "{drawn:?}");
+    let named = json!({"floating_network_id": network, "floating_ip_address": address});
+    assert_eq!(run(rig, post("green", "floatingip", named.clone())).0, 409);
+
+    let quota = json!({"quota": {"public_address": 1}});
+    assert_eq!(run(rig, write("admin", "PUT", "quotas/red", quota, None)).0, 200);
+    assert_eq!(run(rig, post("red", "floatingip", any)).0, 409);
+    let (status, again) = run(rig, post("red", "floatingip", named));
+    assert_eq!(status, 201);
+    delete(rig, "floatingip", &again);
+    delete(rig, "subnet", &subnet);
+    (0..10).for_each(|_| hear(rig, &BOTH));
+    assert!(drain(rig, "green", network).contains(address));
+}
+
 #[test]
 fn a_later_client_keeps_a_former_servers_address_too() {
     let rig = &mut start();

@@ -7,8 +7,9 @@ use meshgate_model::{FixedIp, Id, Mac, Project, TenantId, Version};
 use crate::{
     Caller, Edit, Error, Guard, Reusable, Withheld,
     http::Result,
+    invariants::former_servers,
     resources::public,
-    state::{Draw, Key, Network, Port, Subnet},
+    state::{Draw, Key, Kind, Network, Port, Subnet},
 };
 
 /// Its subnet, unless that is external. Those addresses are claimed.
@@ -27,7 +28,7 @@ fn withheld(edit: &Edit<'_>, project: Project, ip: FixedIp) -> Option<Withheld> 
 
 /// Whether a route, a pair, a claim, a subnet or a DHCP option names it for another project.
 fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool {
-    if project == Project::Owner && edit.guests.is_empty() {
+    if project == Project::Owner && edit.guests.is_empty() && edit.count(Kind::FormerServer) == 0 {
         return false;
     }
     let Some(subnet) = subnet_of(edit, ip) else { return false };
@@ -38,13 +39,14 @@ fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool 
     let mut paired = edit.find::<Port>(Key::Paired(subnet.network, ip.address));
     let tenant = project.guest().unwrap_or(edit.id());
     edit.is_others_server(ip.address, tenant, draw)
+        || former_servers::is_kept(edit, subnet.network, ip.address, tenant)
         || draw == Draw::Choosy && is_named_elsewhere(edit, tenant, ip.address)
         || project != Project::Owner && edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
         || paired.any(|(_, it)| it.object.project() != project)
 }
 
 /// Whether another project that has ports here names it as a server on some other owner's network, or on its own.
-/// A VM can have a port on both. Nothing notes there who had the address, so it can only be given out last.
+/// A VM can have a port on both. Unless a server has had the address, it is only given out last.
 fn is_named_elsewhere(edit: &Edit<'_>, project: TenantId, address: IpAddr) -> bool {
     let is_here = |it| it == edit.id() || edit.guests.contains_key(&it);
     let mut namers = edit.others(Guard::Needless).namers_of_server(address).into_iter();
