@@ -53,6 +53,7 @@ mod segments;
 mod services;
 mod sharing;
 mod spoofing;
+mod stale_hosts;
 mod stalls;
 mod stateless;
 mod tcp;

@@ -61,6 +61,9 @@ pub enum Query {
     Cut {
         /// `false` ends it.
         on: bool,
+        /// Only the direct way is cut, so a peer can carry the stream.
+        #[serde(default)]
+        spares_peers: bool,
     },
     /// A fault: datagrams to other agents leave late. Local only, with `--allow-faults`.
     Delay {

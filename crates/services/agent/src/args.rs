@@ -64,7 +64,7 @@ pub struct Args {
     #[arg(long, alias = "witness-dir", value_name = "DIR")]
     pub runtime_dir: PathBuf,
 
-    /// The UDP address that it was enrolled with, where other agents reach it
+    /// The address that it was enrolled with, where other agents reach it by UDP and by TCP
     #[arg(long, value_name = "ADDR")]
     pub tunnel: SocketAddr,
 
@@ -347,6 +347,7 @@ impl Args {
     pub(crate) fn control(&self) -> ControlOptions {
         ControlOptions {
             name: self.name.clone(),
+            tunnel: self.tunnel,
             relays: self.relays.clone(),
             credentials: self.credentials.clone(),
             disk: self.config_disk(),

@@ -84,6 +84,10 @@ impl Hosts {
         self.0.peek(guess).map_or(0, |(id, tunnel)| id.0 as u32 ^ u32::from(tunnel.port()))
     }
 
+    pub fn all(&self) -> impl Iterator<Item = HostRef> {
+        self.0.iter().map(|&(id, tunnel)| HostRef { id, tunnel })
+    }
+
     pub fn get(&self, slot: Slot) -> HostRef {
         let &(id, tunnel) = self.0.at(slot);
         HostRef { id, tunnel }

@@ -3,6 +3,7 @@
 
 mod attempts;
 mod copy;
+mod detour;
 mod devices;
 mod follower;
 mod held_ids;
@@ -15,6 +16,7 @@ mod selector;
 mod starved;
 
 pub use copy::{LogCopy, LogEnd, Step};
+pub use detour::{CARRY_AFTER, Detour, Dial};
 pub use devices::DeviceReport;
 pub use follower::{Follower, Rejected};
 pub use parts::Parts;

@@ -213,7 +213,7 @@ impl Member {
     async fn tell_faults(&self, conditions: &mut Conditions, loss: f64) -> Result<()> {
         let cut = conditions.cuts > 0;
         if conditions.told_cut != cut {
-            self.insist(&Query::Cut { on: cut }).await?;
+            self.insist(&Query::Cut { on: cut, spares_peers: true }).await?;
             conditions.told_cut = cut;
         }
         let ms = conditions.delays.last().copied();

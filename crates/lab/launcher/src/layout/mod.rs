@@ -83,9 +83,9 @@ impl Place {
         self.offset(1)
     }
 
-    /// Where it serves `/metrics`. An agent has TCP port and tunnel under one number.
+    /// Where it serves `/metrics`. An agent has that TCP port and its edge under one number.
     pub fn metrics(&self) -> SocketAddr {
-        self.offset(if self.id.role.is_agent() { 0 } else { ports_of(self.id.role) - 1 })
+        self.offset(ports_of(self.id.role) - 1)
     }
 
     /// Where a store member's etcd serves its own `/metrics`.

@@ -234,6 +234,9 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
     );
     counters.gauge("healthy", "1 while /healthz answers 200", is_healthy.into());
     counters.gauge("connected", "1 while a relay serves this agent", is_connected.into());
+    counters.gauge("carried", "1 while a peer carries that stream", status.is_carried.into());
+    let help = "Other hosts' streams that it carries to a relay";
+    counters.gauge("carried_streams", help, status.carried_streams as u64);
     counters.gauge(
         "config_confirmed",
         "1 if the config is known to be no older than before the last reboot",

@@ -39,8 +39,9 @@ pub fn inject_fault(
         return Err("faults need the admin socket of an agent started with --allow-faults".into());
     }
     match *query {
-        Query::Cut { on } => {
-            relay.set_cut(on);
+        Query::Cut { on, spares_peers } => {
+            relay.set_severed(on && spares_peers);
+            relay.set_cut(on && !spares_peers);
             tracing::warn!(on, "fault: the control link is cut");
         }
         Query::Lose { share } if (0.0..=1.0).contains(&share) => {

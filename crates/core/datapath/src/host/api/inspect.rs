@@ -139,6 +139,23 @@ impl Host {
         self.executor.output.probed_by.iter().map(ago).collect()
     }
 
+    /// The peer to ask to carry this host's stream to a relay, in the attempt of this number. The gateways
+    /// take turns with the host that has last shown newer config, and with all the others.
+    pub fn carrier(&self, attempt: usize) -> Option<std::net::SocketAddr> {
+        let config = &self.executor.config;
+        let nth = |all: Vec<_>| {
+            let turn = attempt / 3 + (config.settings.seed >> 32) as usize;
+            all.get(turn.checked_rem(all.len())?).copied()
+        };
+        let others = || config.hosts.all().filter(|it| Some(it.id) != config.id());
+        let chosen = match attempt % 3 {
+            0 => nth(config.fleet.gateways.values().copied().collect()),
+            1 => others().find(|it| Some(it.id) == config.last_ahead).map(|it| it.tunnel),
+            _ => None,
+        };
+        chosen.or_else(|| nth(others().map(|it| it.tunnel).collect()))
+    }
+
     /// The ports whose NAT waits for something, each with the reason.
     pub fn nat_waits(&self, now: Duration) -> impl Iterator<Item = (ObjectRef, &'static str)> {
         let now = self.clock_at(now);

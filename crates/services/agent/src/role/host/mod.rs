@@ -370,6 +370,10 @@ impl Inspect for HostShell {
         self.host.probe_gateway(now)
     }
 
+    fn carrier(&self, attempt: usize) -> Option<std::net::SocketAddr> {
+        self.host.carrier(attempt)
+    }
+
     fn port_without_run(&self) -> Option<ObjectRef> {
         self.host.ports_without_run().next()
     }
