@@ -102,8 +102,7 @@ class Cluster:
         ip = command[command.index("--listen") + 1].split(":")[0]
         listen, metrics, own = f"{ip}:{SPARE_PORT}", f"{ip}:{SPARE_PORT + 1}", self.folder / "spare"
         values = {"--listen": listen, "--metrics-listen": metrics, "--audit-log": own / "audit"}
-        # An API server keeps its ledger beside these.
-        values["--credentials"] = shutil.copytree(command[command.index("--credentials") + 1], own / "credentials")
+        own.mkdir(exist_ok=True)
         command = [str(values.get(option, word)) for option, word in zip(["", *command], command, strict=False)]
         with (self.folder / "logs/spare.log").open("w") as log:
             began, child = time.monotonic(), subprocess.Popen(command, stderr=log)

@@ -54,9 +54,10 @@ def join(cluster: Cluster, args: argparse.Namespace) -> bool:
     with cluster.spare("relay-0") as relay:
         before, words = cpu_s(relay.pid), [cluster.folder / "secret", relay.listen, args.hosts, every]
         said = subprocess.check_output([*command, "--", *map(str, words)], cwd=ROOT, text=True)
-        seconds, megabytes = map(float, said.split(","))
+        seconds, megabytes, reading, objects = map(float, said.split(","))
         cpu = f"the relay's CPU {cpu_s(relay.pid) - before:.1f} s"
         print(f"{args.hosts} hosts start empty: {seconds:.2f} s; {megabytes:.2f} MB each; {cpu}; {memory_mib(relay.pid)}")
+        print(f"one of them unpacks and decodes its {objects:.0f} objects in {reading:.2f} s")
     return seconds <= JOIN_TARGET_S
 
 

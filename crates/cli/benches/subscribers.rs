@@ -20,7 +20,7 @@ use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_model::*;
 use meshgate_pki::{Credentials, control_name};
 use meshgate_store::Store;
-use meshgate_sync::follow::Follower;
+use meshgate_sync::follow::{Follower, Parts};
 use meshgate_testkit::Receive;
 use meshgate_wire::stream::{
     Batch, FromAgent, MAX_DOWN_BYTES, RelayProbe, ToAgent, Update, UpdateKind, take_message,
@@ -174,19 +174,28 @@ fn subscribe(hosts: impl Iterator<Item = (usize, SocketAddr)>) -> ! {
         let (socket, token) = (TcpStream::connect(relay).unwrap(), Token(streams.len()));
         let mut channel = Channel::open(socket, tls.into(), poll.registry(), token).unwrap();
         channel.send(&resumed.hello()).unwrap();
-        streams.push((channel, resumed.clone(), 0));
+        streams.push((channel, resumed.clone(), Parts::default(), 0));
     }
     let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);
     let (mut holders, all) = ([0; EDITS as usize + 2], streams.len());
     loop {
         poll.poll(&mut events, None).unwrap();
         for event in &events {
-            let (channel, follower, counted) = &mut streams[event.token().0];
+            let (channel, follower, parts, counted) = &mut streams[event.token().0];
             channel.receive(&mut scratch, MAX_DOWN_BYTES).and_then(|_| channel.flush()).unwrap();
             while let Some((message, length)) =
                 take_message(channel.inbox(), MAX_DOWN_BYTES).unwrap()
             {
-                let ToAgent::Batch(batch) = message else { panic!("{message:?}") };
+                let mut joined = Vec::new();
+                let batch = match message {
+                    ToAgent::Batch(batch) => parts.complete(batch, &mut joined).unwrap(),
+                    ToAgent::Part { tenant, offset, entries } => {
+                        parts.add(tenant, offset, entries).unwrap();
+                        channel.consume(length);
+                        continue;
+                    }
+                    _ => panic!("{message:?}"),
+                };
                 follower.check(&batch).unwrap();
                 follower.advance(&batch);
                 let (version, confirm) = (follower.held()[&EDITED].0, batch.confirm);

@@ -5,4 +5,5 @@
 
 pub mod fanout;
 pub mod follow;
+mod pack;
 pub mod timing;

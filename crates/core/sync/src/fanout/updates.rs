@@ -132,6 +132,7 @@ impl Subscriber {
             },
             held: self.held.get(&id).copied().filter(|&it| !is_outdated || it > tenant.version),
             ids: self.updates.listed.get(&id),
+            takes_packs: self.updates.takes_parts,
         }
     }
 
@@ -140,7 +141,7 @@ impl Subscriber {
         let (Some(tenant), Some(agent)) = (catalog.tenants.get(&id), self.identity) else {
             return false;
         };
-        let Reader { audience, held, ids } = self.reader(id, tenant, agent);
+        let Reader { audience, held, ids, .. } = self.reader(id, tenant, agent);
         let is_large = tenant.least_snapshot_bytes(audience) > PART_BYTES;
         let is_new = is_large && tenant.base(held, ids).is_none() && !self.is_loading(id);
         if is_new {

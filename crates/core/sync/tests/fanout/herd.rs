@@ -1,12 +1,14 @@
 //! Hosts that are sent whole tenants, and what that costs the others. Time is counted in bytes sent.
 
+use std::{cell::RefCell, net::IpAddr};
+
 use meshgate_model::*;
 use meshgate_sync::{fanout::Presence, timing::HEARTBEAT};
 use proptest::prelude::*;
 
 use crate::{
     TENANT, expected,
-    rig::{Agent, GATEWAY, Rig, address, port},
+    rig::{Agent, GATEWAY, Rig, port},
 };
 
 const SMALL: TenantId = TenantId(2);
@@ -16,10 +18,13 @@ const HERD: std::ops::Range<u64> = 12..42;
 /// No send is longer than a part and one object.
 const LONGEST_SEND: usize = 100 << 10;
 
-/// About 15 bytes for each route.
-fn router(routes: usize, up: bool) -> Option<Object> {
-    let route = Route { destination: address(1).into(), nexthop: address(2) };
-    Some(Object::Router(Router { up, routes: vec![route; routes], ..Router::default() }))
+/// About 15 bytes for each of `size`, which hardly shrink in a pack.
+fn router(size: usize, up: bool) -> Option<Object> {
+    thread_local!(static RANDOM: RefCell<SplitMix> = RefCell::new(SplitMix::new(1)));
+    let byte = |_| RANDOM.with_borrow_mut(SplitMix::next_u64) as u8;
+    let any = || IpAddr::from(std::array::from_fn::<_, 16, _>(byte));
+    let routes = (0..size * 3 / 8).map(|_| Route { destination: any().into(), nexthop: any() });
+    Some(Object::Router(Router { up, routes: routes.collect(), ..Router::default() }))
 }
 
 fn place(rig: &mut Rig, tenant: TenantId, hosts: std::ops::Range<u64>) {
@@ -37,7 +42,7 @@ fn fleet(routers: u64) -> Rig {
     rig
 }
 
-fn restart_empty(rig: &mut Rig, n: u64, is_old: bool) {
+pub fn restart_empty(rig: &mut Rig, n: u64, is_old: bool) {
     rig.disconnect(n);
     rig.agents.insert(n, Agent::default());
     rig.agents.entry(n).and_modify(|agent| agent.is_old = is_old);
@@ -55,7 +60,7 @@ fn bytes_until_applied(rig: &mut Rig, tenant: TenantId, hosts: std::ops::Range<u
     bytes
 }
 
-fn assert_all_end_with_their_shares(rig: &mut Rig) {
+pub fn assert_all_end_with_their_shares(rig: &mut Rig) {
     rig.is_stepped = false;
     rig.pass(11_000);
     for (n, agent) in &rig.agents {
@@ -156,7 +161,7 @@ fn a_gateway_does_not_wait_behind_a_herd_of_hosts() {
 }
 
 #[derive(Clone, Debug)]
-enum Step {
+pub enum Step {
     /// A router of so many routes, or its deletion.
     Router(u64, u64, Option<usize>),
     /// A port on this host, which may be public, or its deletion.
@@ -209,7 +214,7 @@ proptest! {
     }
 }
 
-fn play(rig: &mut Rig, step: Step) {
+pub fn play(rig: &mut Rig, step: Step) {
     match step {
         Step::Router(tenant, id, routes) => {
             rig.write(TenantId(tenant), id, routes.and_then(|it| router(it, true)));

@@ -61,6 +61,10 @@ pub struct EntryList {
     /// Each id with its object, or with none to delete it.
     #[schema(1)]
     pub entries: Vec<(Id, Option<Object>)>,
+    /// Many entries each, compressed as `meshgate_sync`'s `pack.rs` describes. They count where they stand. Only an
+    /// agent that [takes parts](super::Resume::takes_parts) is sent these, and it unpacks them before it logs them.
+    #[schema(2)]
+    pub packs: Vec<Vec<u8>>,
 }
 
 /// Appends an entry that writes an object, or deletes one.

@@ -33,6 +33,7 @@ const PURE_LIBRARIES: &[&str] = &[
     "thiserror",
     "uuid",
     "zerocopy",
+    "zstd",
 ];
 
 /// The ways to a file, a socket, a clock, a thread or the system's randomness.
