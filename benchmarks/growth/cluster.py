@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,20 +28,21 @@ class Client:
         self.connection = http.client.HTTPConnection(address, timeout=PATIENCE_S)
         self.headers = {"X-Auth-Token": token, "Content-Type": "application/json"}
 
-    def call(self, method: str, path: str, body: Json | None = None) -> tuple[int, bytes]:
+    def call(self, method: str, path: str, body: Json | None = None, key: str = "") -> tuple[int, bytes]:
         path = path if path.startswith("/") else f"/v2.0/{path}"
-        self.connection.request(method, path, json.dumps(body) if body else None, self.headers)
+        headers = self.headers | ({"Idempotency-Key": key} if key else {})
+        self.connection.request(method, path, json.dumps(body) if body else None, headers)
         reply = self.connection.getresponse()
         return reply.status, reply.read()
 
     def must(self, method: str, path: str, body: Json | None = None) -> Any:
-        """Asks again after a refusal that has changed nothing."""
-        deadline = time.monotonic() + PATIENCE_S
-        status, text = self.call(method, path, body)
-        while status in (429, 503) and time.monotonic() < deadline:
+        """Asks again after a refusal that passes, or an unknown outcome."""
+        deadline, key = time.monotonic() + PATIENCE_S, "" if method == "GET" else str(uuid.uuid4())
+        status, text = self.call(method, path, body, key)
+        while status in (429, 503, 504) and time.monotonic() < deadline:
             self.connection.close()
             time.sleep(0.2)
-            status, text = self.call(method, path, body)
+            status, text = self.call(method, path, body, key)
         if status >= 300:
             raise RuntimeError(f"{method} {path}: {status} {text[:400].decode()}")
         return json.loads(text or "{}")
