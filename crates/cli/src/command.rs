@@ -46,6 +46,8 @@ pub enum Command {
     Token(machine::token::Args),
     /// Join this machine to a cloud, and start its services
     Join(machine::join::Args),
+    /// Run one of this machine's roles by its settings, as a unit or a container does
+    Run(machine::run::Args),
     /// Renew this machine's certificates, as its timer does every day
     Renew(machine::renew::Args),
     /// Bring over the projects of a running Neutron, with their ids
@@ -170,7 +172,7 @@ impl Command {
             Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
-            Self::Proxy(_) => bail!("a proxy must start before the runtime does"),
+            Self::Proxy(_) | Self::Run(_) => bail!("this must start before the runtime does"),
             Self::Completion { shell } => print_completion(shell, Cli::command())?.into(),
         })
     }

@@ -22,11 +22,13 @@ Exit codes:
 #[allow(missing_docs, reason = "HELP explains each")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
-    Success = 0,
-    No = 1,
-    Unavailable = 3,
-    Error = 4,
-    Invalid = 5,
+    Success,
+    No,
+    Unavailable,
+    Error,
+    Invalid,
+    /// The code of the role that `meshgate run` has run.
+    Role(u8),
 }
 
 impl From<bool> for Exit {
@@ -43,7 +45,14 @@ impl From<()> for Exit {
 
 impl From<Exit> for ExitCode {
     fn from(exit: Exit) -> Self {
-        Self::from(exit as u8)
+        Self::from(match exit {
+            Exit::Success => 0,
+            Exit::No => 1,
+            Exit::Unavailable => 3,
+            Exit::Error => 4,
+            Exit::Invalid => 5,
+            Exit::Role(code) => code,
+        })
     }
 }
 

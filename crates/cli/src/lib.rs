@@ -32,6 +32,15 @@ pub fn main() -> Exit {
             Ok(proxy?.run(args).await?.into())
         });
     }
+    if let command::Command::Run(args) = cli.command {
+        let started = machine::run::start(args, cli.log.log_format);
+        return run_in(Builder::new_current_thread(), &cli.log, async {
+            match started? {
+                Some(role) => role.watch().await,
+                None => Ok(Exit::Success),
+            }
+        });
+    }
     let threads = matches!(cli.command, command::Command::StoreGuard(_)).then_some(1);
     run_on(threads, &cli.log, cli.command.run())
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A machine of the operator's is in the public range, and is left out of the allocation pool, as step 8 of the installation says.
 
-The gateway is set up by the ExecStartPre lines of the shipped unit, with PUBLIC_POOL as step 2 sets it. The control leaves out the unit's two routes.
+The gateway is set up by `meshgate run`, with PUBLIC_POOL as step 2 sets it. The control leaves that setting out.
 """
 import pathlib
 
@@ -24,9 +24,12 @@ def case():
 
     cloud.stop("g0")
     sh("ip link delete meshgate0; ip route flush type blackhole", "g0")
-    for line in pathlib.Path(rig.PROJECT, "deploy/systemd/meshgate-gateway.service").read_text().splitlines():
-        if line.startswith("ExecStartPre=") and not (rig.CONTROL and "PUBLIC_POOL" in line):
-            sh(f"PUBLIC_POOL={POOL}; " + line.split("=", 1)[1].lstrip("-+"), "g0")
+    # With --version, the agent ends as soon as the machine is prepared for it.
+    folder = pathlib.Path(cloud.nodes["g0"].home, "machine")
+    (folder / "gateway/credentials").mkdir(parents=True)
+    example = pathlib.Path(rig.PROJECT, "deploy/meshgate.env").read_text()
+    (folder / "meshgate.env").write_text(example + f"PUBLIC_POOL={'' if rig.CONTROL else POOL}\n")
+    sh(f"{rig.PROJECT}/bin/meshgate run gateway --config-dir {folder} --root {folder} -- --version", "g0")
     cloud.start("g0")
     ops.wait_for(lambda: cloud.healthy("g0"), 20)
 

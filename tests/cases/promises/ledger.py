@@ -37,14 +37,16 @@ def nobody():
 
 
 def stop_unit(lab, host):
-    """What systemd does at each stop of the shipped meshgate-host.service, with this cloud's folders."""
+    """What `meshgate run host` does at each stop, with this cloud's folders. With --version, its agent ends at once."""
     node = lab.cloud.nodes[host]
     lab.cloud.stop(host)
-    for line in open(f"{rig.PROJECT}/deploy/systemd/meshgate-host.service").read().replace("\\\n", " ").splitlines():
-        if line.startswith("ExecStopPost="):
-            command = line.split("=", 1)[1].lstrip("-+").replace("$$", "$").replace("%%", "%")
-            command = command.replace("%b", open(f"{node.home}/boot_id").read().strip().replace("-", ""))
-            sh(command.replace("/run/meshgate-host", node.memory).replace("/var/lib/meshgate-host", f"{node.disk}/data"), check=False)
+    folder = f"{node.home}/machine"
+    sh(f"""set -e; mkdir -p {folder}/host/credentials {folder}/run/meshgate-host {folder}/var/lib
+        cp {rig.PROJECT}/deploy/meshgate.env {folder}
+        ln -sfn {node.memory}/runtime {folder}/run/meshgate-host/runtime
+        ln -sfn {node.disk}/data {folder}/var/lib/meshgate-host
+        unshare --net --mount sh -c 'mount --bind {node.home}/boot_id /proc/sys/kernel/random/boot_id &&
+            {rig.PROJECT}/bin/meshgate run host --config-dir {folder} --root {folder} -- --version'""")
 
 
 def reboot():

@@ -247,7 +247,6 @@ async fn found_store(folder: &Folder) -> Result<()> {
     let api = crate::Connection::of(&folder.path).client()?;
     let request = Request::post("/meshgate/v1/init", &serde_json::json!({}));
     let outcome = api.settle(0, &request, Duration::from_mins(DEFAULT_MINUTES.into())).await;
-    let advice =
-        "the store has not started; see `journalctl -u meshgate-store`, and run this again";
+    let advice = "the store has not started; see its log (`journalctl -u meshgate-store`), and run this again";
     outcome.into_result().map(drop).context(advice)
 }

@@ -5,8 +5,9 @@ pub mod found;
 pub mod issuer;
 pub mod join;
 pub mod renew;
+pub mod run;
 mod services;
 pub mod token;
 
-/// Where the units look for a machine's settings and credentials.
+/// Where `meshgate run` looks for a machine's settings and credentials.
 pub const CONFIG_DIR: &str = "/etc/meshgate";

@@ -1,5 +1,7 @@
 //! `meshgate renew`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use meshgate_pki::{CERT_FILE, Credentials};
 use meshgate_telemetry::tell;
@@ -15,9 +17,24 @@ long as the old one did. No process needs a restart. The store's certificates do
 pub struct Args {
     #[command(flatten)]
     folder: Folder,
+    /// Go on for ever: renew once a day, and try again every hour after a failure
+    #[arg(long)]
+    daily: bool,
 }
 
-pub async fn run(Args { folder }: Args) -> Result<()> {
+pub async fn run(Args { folder, daily }: Args) -> Result<()> {
+    if !daily {
+        return renew(&folder).await;
+    }
+    loop {
+        let outcome = renew(&folder).await.inspect_err(|error| tracing::error!("{error:#}"));
+        // A fleet whose machines have started together spreads out.
+        let minutes = if outcome.is_ok() { rand::random_range(18 * 60..24 * 60) } else { 60 };
+        tokio::time::sleep(Duration::from_mins(minutes)).await;
+    }
+}
+
+async fn renew(folder: &Folder) -> Result<()> {
     ensure!(!folder.roles().is_empty(), "{} has no credentials", folder.path.display());
     let issuers = folder.settings()?.issuers()?;
     let mut outcome = Ok(());

@@ -1,4 +1,4 @@
-//! Starts a machine's systemd units.
+//! Gives a machine's credentials to its services' users, and starts its systemd units.
 
 use std::net::{IpAddr, UdpSocket};
 use std::path::Path;
@@ -17,6 +17,9 @@ pub struct Services {
     /// Only write the files: give them to no other user, and start no unit
     #[arg(long)]
     files_only: bool,
+    /// Give the files to the services' users, and start no unit; the container image sets this
+    #[arg(long, env = "MESHGATE_NO_UNITS")]
+    no_units: bool,
 }
 
 impl Services {
@@ -24,7 +27,7 @@ impl Services {
     pub fn check(&self, kind: Kind, address: IpAddr) -> Result<()> {
         let is_own = !address.is_unspecified() && UdpSocket::bind((address, 0)).is_ok();
         ensure!(is_own, "{address} is not an address of this machine");
-        if self.files_only {
+        if self.files_only || self.no_units {
             return Ok(());
         }
         let is_standard = self.folder.path == Path::new(CONFIG_DIR);
@@ -44,12 +47,16 @@ impl Services {
         if self.files_only {
             return Ok(());
         }
-        let give = |owner, name| run("chown", &["-R", owner, &format!("{CONFIG_DIR}/{name}")]);
+        let folder = self.folder.path.display();
+        let give = |owner, name| run("chown", &["-R", owner, &format!("{folder}/{name}")]);
         for &role in roles {
             give(if role == Role::Relay { "meshgate-relay:" } else { "meshgate:" }, role.name())?;
         }
         for name in API_SERVER_FILES.into_iter().filter(|_| roles.contains(&Role::Api)) {
             give(":meshgate", name)?;
+        }
+        if self.no_units {
+            return Ok(());
         }
         let units = Vec::from_iter(roles.iter().map(|role| format!("meshgate-{}", role.name())));
         let mut units = Vec::from_iter(units.iter().map(String::as_str));
@@ -65,7 +72,7 @@ impl Services {
     }
 }
 
-fn run(program: &str, arguments: &[&str]) -> Result<String> {
+pub fn run(program: &str, arguments: &[&str]) -> Result<String> {
     let failed = || format!("`{program} {}` failed", arguments.join(" "));
     let output = Command::new(program).args(arguments).output().with_context(failed)?;
     let said = String::from_utf8_lossy(&output.stderr);

@@ -2,14 +2,13 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use meshgate_issuer::{Grant, Kind, Token};
 use meshgate_pki::{Authority, Certified, Credentials, Secret};
 
 use crate::cloud::eventually;
-use crate::machines::Machine;
+use crate::machines::{Machine, has_own_network};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -66,14 +65,9 @@ fn a_control_machine_that_lacks_a_roles_credentials_gets_them_with_a_replace_tok
 #[test]
 fn the_units_start_on_ipv6_addresses() {
     // The units' ports are fixed, and there is only one such loopback address.
-    #[allow(deprecated, reason = "only unsharing the table of files is unsound")]
-    if rustix::thread::unshare(rustix::thread::UnshareFlags::NEWNET).is_err() {
-        return meshgate_testkit::skip("root and network namespaces");
-    }
-    if !meshgate_testkit::has_programs(&["ip"]) {
+    if !has_own_network(&[]) {
         return;
     }
-    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
     let (founder, mut host) = (Machine::founder_at("::1"), Machine::new());
     let join = format!("join {}", founder.token("host-0"));
     host.run(&join).expect(0, &["host-0 has joined, at ::1"]);

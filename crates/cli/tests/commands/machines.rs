@@ -1,13 +1,31 @@
-//! Machines that are each a folder and a loopback address, and run the command lines of the systemd units.
+//! Machines that are each a folder and a loopback address, and start their roles with `meshgate run`.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 use std::process::Command;
+
+use meshgate_issuer::Settings;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::cloud::{Cloud, Ran, Running, eventually};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Moves this thread into a network namespace with only a loopback device, or counts the test as skipped.
+pub fn has_own_network(programs: &[&str]) -> bool {
+    #[allow(deprecated, reason = "only unsharing the table of files is unsound")]
+    if rustix::thread::unshare(rustix::thread::UnshareFlags::NEWNET).is_err() {
+        meshgate_testkit::skip("root and network namespaces");
+        return false;
+    }
+    if !meshgate_testkit::has_programs(&[&["ip"], programs].concat()) {
+        return false;
+    }
+    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+    true
+}
 
 pub struct Machine {
     pub address: String,
@@ -63,40 +81,51 @@ impl Machine {
         self.run(&format!("join {words} --address {}", self.address))
     }
 
-    pub fn start(&mut self, units: &[&'static str]) {
-        let programs = Path::new(env!("CARGO_BIN_EXE_meshgate")).parent().unwrap();
-        let here = self.folder.dir().to_str().unwrap().to_owned();
-        for unit in units {
-            let text = fs::read_to_string(format!("{ROOT}/deploy/systemd/meshgate-{unit}.service"));
-            let text = text.unwrap().replace("\\\n", "");
-            let text = text.replace("=/run/meshgate", &format!("={here}/run"));
-            let line = text.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-            let line = (line.replace("/etc/meshgate", &here))
-                .replace(" /var/lib/meshgate", &format!(" {here}/state"))
-                .replace(" /var/log/meshgate", &format!(" {here}/state"))
-                .replace(" /run/meshgate", &format!(" {here}/run"))
-                .replace("/usr/local/bin/etcd", &format!("{ROOT}/bin/etcd"))
-                .replace("/usr/local/bin", programs.to_str().unwrap())
-                .replace("--taps=link", "--vm-listen ${ADDRESS}:6100");
-            for folder in ["logs", &format!("state-{unit}"), &format!("run-{unit}")] {
-                fs::create_dir_all(self.path(folder)).unwrap();
-            }
-            let log = fs::File::create(self.path(&format!("logs/{unit}"))).unwrap();
-            let mut shell = Command::new("sh");
-            shell.args(["-c", &format!(". {here}/meshgate.env; exec {line}")]).stderr(log);
-            shell.envs(
-                text.lines().filter_map(|it| it.strip_prefix("Environment=")?.split_once('=')),
-            );
-            let child = shell.env("CREDENTIALS_DIRECTORY", &here).spawn().unwrap();
-            self.running.insert(unit, Running(child));
+    /// `meshgate run ROLE` with this machine's folder, and then `words`.
+    pub fn role(&self, role: &str, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        command.current_dir(self.folder.dir()).args(["run", role, "--config-dir=.", "--root=."]);
+        command.args(words.split_whitespace());
+        command
+    }
+
+    /// A "host" has emulated VMs, so that it needs no privileges and changes no packet filter.
+    pub fn start(&mut self, roles: &[&'static str]) {
+        for &role in roles {
+            let command = match role {
+                "store" => self.role(role, &format!("-- --etcd {ROOT}/bin/etcd")),
+                "host" => {
+                    let line = self.role(role, "--dry-run").output().unwrap().stdout;
+                    let vms = format!("--vm-listen={}", SocketAddr::new(self.own_ip(), 6100));
+                    let words = shlex::split(&String::from_utf8(line).unwrap()).unwrap();
+                    let mut agent = Command::new(&words[0]);
+                    agent.args(words[1..].iter().filter(|it| *it != "--taps=link")).arg(vms);
+                    agent
+                }
+                _ => self.role(role, ""),
+            };
+            self.spawn(role, command);
         }
-        if units.contains(&"issuer") {
+        if roles.contains(&"issuer") {
             eventually("the issuer listens", || self.read("logs/issuer").contains("issuing"));
         }
     }
 
-    pub fn stop(&mut self, unit: &str) {
-        self.running.remove(unit);
+    pub fn spawn(&mut self, role: &'static str, mut command: Command) {
+        fs::create_dir_all(self.path("logs")).unwrap();
+        let log = fs::File::create(self.path(&format!("logs/{role}"))).unwrap();
+        self.running.insert(role, Running(command.stderr(log).spawn().unwrap()));
+    }
+
+    fn own_ip(&self) -> IpAddr {
+        Settings::load(self.folder.dir()).unwrap().address().unwrap().unwrap()
+    }
+
+    /// Returns when the role has ended, and its ports are free.
+    pub fn stop(&mut self, role: &str) {
+        let mut running = self.running.remove(role).unwrap();
+        kill_process(Pid::from_child(&running.0), Signal::TERM).unwrap();
+        eventually("the role ends", || running.0.try_wait().unwrap().is_some());
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -16,6 +16,7 @@ mod machines;
 mod neutron;
 mod newer_release;
 mod relays;
+mod running;
 mod scheduling;
 mod tenants_trace;
 mod text;

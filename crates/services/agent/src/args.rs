@@ -89,6 +89,10 @@ pub struct Args {
     #[arg(value_parser = meshgate_input::value::<SocketAddr>)]
     pub relays: Vec<SocketAddr>,
 
+    /// Whenever this file lists other relays, with commas between, follow those instead
+    #[arg(long, value_name = "FILE")]
+    pub relays_file: Option<PathBuf>,
+
     /// A folder with ca.pem, cert.pem and key.pem
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
@@ -349,6 +353,7 @@ impl Args {
             name: self.name.clone(),
             tunnel: self.tunnel,
             relays: self.relays.clone(),
+            relays_file: self.relays_file.clone(),
             credentials: self.credentials.clone(),
             disk: self.config_disk(),
             role: self.role,

@@ -24,6 +24,7 @@ mod nova;
 mod phases;
 mod relays;
 mod request_id;
+mod targets;
 mod toml_file;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -87,7 +88,8 @@ pub async fn serve(
     let metrics = Metrics::new(&mut registry);
     let own = credentials.clone();
     meshgate_telemetry::register_certificate(&mut registry, move || own.expires_at());
-    args.metrics.serve(registry, health.clone()).await?;
+    let targets = targets::Targets::new(&args);
+    args.metrics.serve_with(targets.routes(), registry, health.clone()).await?;
     let audit = Arc::new(Audit::open(args.audit_log.as_deref(), &metrics)?);
     let reply_time = Duration::from_secs(args.clients.reply_timeout_s.into());
     let connections = Connections::new(args.clients.connection_limit(), reply_time, &metrics);
@@ -110,6 +112,7 @@ pub async fn serve(
         health,
         &mut tasks,
     );
+    targets.follow(&engine);
     let links = Arc::new(Links::start(&args.relays, &credentials, &engine, &mut tasks));
     let ledger = note::folder(&args)
         .map(|dir| Ledger::start((&dir, &args.ledger), engine.clone(), links.clone(), &mut tasks));

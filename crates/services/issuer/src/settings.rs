@@ -1,6 +1,6 @@
-//! `meshgate.env`, which the systemd units read.
+//! `meshgate.env`, which `meshgate run` reads. It has the syntax of systemd's environment files.
 
-use std::{fmt, net::IpAddr, net::SocketAddr, path::Path, str::FromStr};
+use std::{collections::BTreeMap, fmt, net::IpAddr, net::SocketAddr, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
@@ -135,6 +135,20 @@ impl Settings {
     pub fn get(&self, name: &str) -> Option<&str> {
         let (_, value) = self.assignments().rfind(|&(it, _)| it == name)?;
         Some(value.trim_matches(['"', '\'']))
+    }
+
+    /// Every setting as a process would get it, without its quotes and escapes.
+    pub fn values(&self) -> Result<BTreeMap<String, String>> {
+        let plain = |(name, value): (&str, &str)| {
+            let value = match value.starts_with(['"', '\'']) {
+                true => shlex::split(value).map(|words| words.join(" ")),
+                false => Some(value.replace("\\\n", "")),
+            };
+            let value = value.with_context(|| format!("a quote in {name} has no end"))?;
+            Ok((name.to_owned(), value))
+        };
+        let is_name = |name: &str| !name.is_empty() && !name.contains(char::is_whitespace);
+        self.assignments().filter(|it| is_name(it.0)).map(plain).collect()
     }
 
     /// A setting with commas between its entries. One that is missing has none.
@@ -288,6 +302,13 @@ mod tests {
         settings.fill_from(&"A=9\nD=\"a b\"".parse().unwrap());
         assert_eq!(settings.to_string(), format!("{text}D=\"a b\"\n"));
         assert!("A=\"open\nB=1".parse::<Settings>().is_err());
+    }
+
+    #[test]
+    fn a_value_loses_only_its_outer_quotes() {
+        let text = "A=\"--a 'b c' \\\n--d \\\"$e\\\"\"\nB=1,\\\n2\nC=x 'y'\nD=\n";
+        let values = text.parse::<Settings>().unwrap().values().unwrap();
+        assert_eq!(Vec::from_iter(values.values()), ["--a 'b c' --d \"$e\"", "1,2", "x 'y'", ""]);
     }
 
     #[test]

@@ -109,7 +109,17 @@ pub struct MetricsArgs {
 impl MetricsArgs {
     /// Serves `registry`, with a `healthy` gauge added, in the background; or, without the flag,
     /// does nothing.
-    pub async fn serve(&self, mut registry: Registry, health: Health) -> anyhow::Result<()> {
+    pub async fn serve(&self, registry: Registry, health: Health) -> anyhow::Result<()> {
+        self.serve_with(axum::Router::new(), registry, health).await
+    }
+
+    /// The same, with more `routes` beside those two.
+    pub async fn serve_with(
+        &self,
+        routes: axum::Router,
+        mut registry: Registry,
+        health: Health,
+    ) -> anyhow::Result<()> {
         let Some(address) = self.metrics_listen else { return Ok(()) };
         let listener = tokio::net::TcpListener::bind(address).await.with_context(|| {
             format!("cannot listen on {address}; choose another --metrics-listen")
@@ -117,7 +127,7 @@ impl MetricsArgs {
         meshgate_sys::defer_accept(&listener);
         registry.register("healthy", "1 while /healthz answers 200", health.healthy.clone());
         let registry = Arc::new(registry);
-        let routes = axum::Router::new()
+        let routes = routes
             .route("/metrics", get(move || async move { metrics(&registry) }))
             .route("/healthz", get(move || async move { health.reply() }));
         tokio::spawn(async move {

@@ -3,6 +3,7 @@
 mod endpoint;
 mod lobby;
 mod logging;
+pub mod ports;
 
 pub use endpoint::{Health, MetricsArgs, Seconds, register_certificate, registry};
 pub use lobby::{MAX_STRANGERS, accept_strangers};

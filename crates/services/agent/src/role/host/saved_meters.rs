@@ -1,6 +1,6 @@
 //! Copies of the meters on the disk, so that a planned reboot loses no counts, and a crash only the last seconds'.
 //!
-//! The agent keeps a running copy, and `meshgate-host.service` makes a final one for each boot. Nothing counts on in
+//! The agent keeps a running copy, and `meshgate run host` makes a final one for each boot. Nothing counts on in
 //! either, and a ledger takes only a meter's rise over what it has seen. So a copy of any age adds what is missing, and nothing twice.
 
 use std::{
@@ -238,20 +238,13 @@ mod tests {
     }
 
     #[test]
-    fn the_units_copies_of_several_boots_are_all_reported() {
-        let unit = include_str!("../../../../../../deploy/systemd/meshgate-host.service");
-        let command = unit.lines().find_map(|it| it.strip_prefix("ExecStopPost=-")).unwrap();
+    fn the_final_copies_of_several_boots_are_all_reported() {
         let folder = tempfile::tempdir().unwrap();
-        let command = command.replace("/run/meshgate-host/runtime", ".").replace("/var/lib/", "");
-        let dir = folder.path().join("meshgate-host");
-        fs::create_dir(&dir).unwrap();
+        let dir = folder.path().to_owned();
         for boot in 1..=20_u64 {
             // A header, and one meter.
             let table = [1, boot << 32, 1, 1, 0, 0, 0, 0, 1].map(u64::to_ne_bytes);
-            fs::write(folder.path().join("meters.table"), table.concat()).unwrap();
-            let mut shell = std::process::Command::new("sh");
-            shell.current_dir(&folder).args(["-c", &command.replace("%b", &boot.to_string())]);
-            assert!(shell.status().unwrap().success());
+            fs::write(dir.join(format!("meters-{boot}.table")), table.concat()).unwrap();
         }
         let mut meters = Vec::new();
         SavedMeters(Arc::new(Saved::read(&dir, 0).into())).add_to(&mut meters, None);

@@ -1,0 +1,104 @@
+//! Hands each edit of `RELAYS` to the running agent, in its `--relays-file`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::{fs, mem};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ipnet::IpNet;
+use meshgate_issuer::{SETTINGS_FILE, Settings};
+
+pub struct RelayList {
+    settings: PathBuf,
+    file: PathBuf,
+    relays: Vec<SocketAddr>,
+    /// What a gateway keeps its tenants from, which is fixed at its start.
+    protected: Option<Vec<IpNet>>,
+    /// Why the last edit was refused.
+    complaint: String,
+}
+
+impl RelayList {
+    /// `settings` is the machine's folder. Only a gateway has a `protect`.
+    pub fn new(
+        settings: PathBuf,
+        file: PathBuf,
+        relays: &str,
+        protect: Option<&str>,
+    ) -> Result<Self> {
+        let relays: Vec<SocketAddr> = list("RELAYS", relays)?;
+        let mut protected = protect.map(|it| list("PROTECT", it)).transpose()?;
+        if let Some(networks) = &mut protected {
+            networks.extend(relays.iter().map(|it| IpNet::from(it.ip())));
+        }
+        Ok(Self { settings, file, relays, protected, complaint: String::new() })
+    }
+
+    pub fn write(&self) -> Result<()> {
+        self.write_list(&self.relays)
+    }
+
+    /// Reads the settings again. An edit that is wrong is logged once, and changes nothing.
+    pub fn follow(&mut self) {
+        let complaint = self.take_edit().err().map(|it| format!("{it:#}")).unwrap_or_default();
+        if mem::replace(&mut self.complaint, complaint) != self.complaint
+            && !self.complaint.is_empty()
+        {
+            tracing::error!("keeping the last list of relays: {}", self.complaint);
+        }
+    }
+
+    fn take_edit(&mut self) -> Result<()> {
+        let settings = Settings::load(&self.settings)?.values()?;
+        let Some(text) = settings.get("RELAYS") else { return Ok(()) };
+        let relays: Vec<SocketAddr> = list("RELAYS", text)?;
+        if relays == self.relays {
+            return Ok(());
+        }
+        for address in relays.iter().map(SocketAddr::ip) {
+            ensure!(
+                self.protected
+                    .as_ref()
+                    .is_none_or(|all| all.iter().any(|it| it.contains(&address))),
+                "tenants could reach {address}; add it to PROTECT, and restart this gateway"
+            );
+        }
+        self.write_list(&relays)?;
+        self.relays = relays;
+        Ok(())
+    }
+
+    fn write_list(&self, relays: &[SocketAddr]) -> Result<()> {
+        let draft = self.file.with_extension("draft");
+        let text = Vec::from_iter(relays.iter().map(SocketAddr::to_string)).join(",");
+        let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &self.file));
+        written.with_context(|| format!("cannot write {}", self.file.display()))
+    }
+}
+
+fn list<T: std::str::FromStr<Err: std::fmt::Display>>(name: &str, text: &str) -> Result<Vec<T>> {
+    let entries: Result<_, _> = text.split(',').map(meshgate_input::value).collect();
+    entries.map_err(|why| anyhow!("{name} in {SETTINGS_FILE} is wrong: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_is_handed_only_a_sound_list_of_relays_that_no_tenant_can_reach() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, file) = (folder.path(), folder.path().join("relays"));
+        let list = RelayList::new(dir.into(), file.clone(), "192.0.2.1:1", Some("10.0.0.0/16"));
+        let mut list = list.unwrap();
+        let sound = "192.0.2.1:1,10.0.0.2:1";
+        for (edit, complaint) in
+            [(sound, ""), ("", "wrong"), ("10.0.0.3", "wrong"), ("192.0.2.2:1", "PROTECT")]
+        {
+            fs::write(dir.join(SETTINGS_FILE), format!("RELAYS={edit}")).unwrap();
+            list.follow();
+            assert!(list.complaint.contains(complaint), "{edit}: {}", list.complaint);
+            assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+        }
+    }
+}
