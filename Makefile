@@ -17,7 +17,7 @@ BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-a
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
 	-Cllvm-args=-profile-summary-cutoff-hot=999900"
 
-.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract smoke cases earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build profile product package image test-packages test-image guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract smoke cases earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -40,6 +40,9 @@ product: bin/etcd ## Build what real machines run into bin/product/, with nothin
 
 package: product ## Build Debian packages of that into bin/packages/; needs dpkg-dev
 	deploy/debian/build bin/product bin/packages
+
+image: product ## Write an OCI image of that as bin/meshgate-image.tar; needs mmdebstrap, and no container engine
+	deploy/container/build bin/product bin/meshgate-image.tar
 
 bin/etcd: etcd/go.mod etcd/go.sum $(wildcard etcd/*.go)
 	cd etcd && CGO_ENABLED=0 go build -buildvcs=false -o ../bin/etcd .
@@ -223,6 +226,13 @@ test-packages: guest earlier bin/debian.tar .venv/ansible/installed ## Package a
 	for way in guide ansible upgrade; do \
 		MESHGATE_EARLIER=$(abspath out/earlier) PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian.tar || exit; \
 	done
+
+test-image: image .venv/kolla/installed ## Run clouds from the image's files, by its guide, Kolla-Ansible and DevStack's plug-in; needs root
+	for way in guide kolla devstack; do KOLLA=$(CURDIR)/.venv/kolla tests/image/run $$way bin/meshgate-image.tar || exit; done
+
+.venv/kolla/installed:
+	python3 -m venv $(@D) && $(@D)/bin/pip install --quiet 'kolla-ansible==22.2.0' 'ansible==12.*'
+	@touch $@
 
 bin/debian.tar: tests/packages/image
 	tests/packages/image $@

@@ -13,12 +13,6 @@ rebooting=133
 
 on() { ssh -F "$work/ssh_config" "$@"; }
 
-eventually() {
-  local end=$((SECONDS + 300))
-  while ((SECONDS < end)); do "$@" >/dev/null 2>&1 && return 0; sleep 0.5; done
-  "$@"
-}
-
 container() ( # FOLDER FLAG...
   mkdir "$cgroup/$BASHPID"
   echo 0 >"$cgroup/$BASHPID/cgroup.procs"

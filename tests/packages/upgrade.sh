@@ -82,7 +82,7 @@ install_by_upgrade() {
   for package in "$packages"/*.deb; do dpkg-deb --extract "$package" unpacked; done
   install -D -t bin/product unpacked/usr/{bin,lib/meshgate}/*
   for machine in "${!addresses[@]}"; do
-    tar -c bin -C "$project" deploy | on "$machine" "set -e; tar -xm; $(page upgrade 'The upgrade' 1)"
+    tar -c bin -C "$project" deploy | on "$machine" "set -e; tar -xm; $(page upgrade 'The upgrade' 3)"
   done
   for machine in host-{0,1}; do
     on $machine "set -e; $(page hypervisors 'Installing the hook' 1); systemctl restart libvirtd"

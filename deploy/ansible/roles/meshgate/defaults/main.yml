@@ -18,3 +18,7 @@ meshgate_settings: {}
 # The folder with the output of `make package`, on the machine that runs Ansible. If it is empty, the
 # packages come from an apt repository that the machines know.
 meshgate_package_dir: ""
+
+# To run containers instead of packages: the image of `make image`, such as registry.example/meshgate:0.5.0.
+# A machine that lacks it pulls it. The machines need Docker; see docs/operating/containers.md.
+meshgate_image: ""

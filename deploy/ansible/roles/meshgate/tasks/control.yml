@@ -56,6 +56,10 @@
   any_errors_fatal: true
   when: meshgate_founds and meshgate_begun.rc != 0
 
+- name: Start the founder's containers
+  ansible.builtin.import_tasks: containers.yml
+  when: inventory_hostname == meshgate_founder
+
 - name: Join the other control machines
   ansible.builtin.import_tasks: join.yml
   vars:

@@ -38,3 +38,6 @@
       ansible.builtin.fail:
         msg: "{{ meshgate_joined.stderr }}"
       when: meshgate_joined.rc != 0
+
+- name: Start its containers
+  ansible.builtin.import_tasks: containers.yml

@@ -6,7 +6,7 @@
     meshgate_agent_role: >-
       {{ 'gateway' if 'meshgate_gateways' in group_names else 'host' if 'meshgate_hosts' in group_names else '' }}
 
-- name: Install the packages and the settings
+- name: Install the programs and the settings
   ansible.builtin.import_tasks: install.yml
 
 - name: Start the control plane
