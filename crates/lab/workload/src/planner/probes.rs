@@ -12,7 +12,6 @@ use crate::{
 };
 
 const PROBERS: usize = 8;
-const MAX_PROBED_PER_S: usize = 100;
 /// A prober is needed from when it opens a connection ahead of a move...
 const NEEDED_BEFORE: Micros = 3 * SECOND / 2;
 /// ...until its last check.
@@ -32,7 +31,7 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
         plan.changes.iter().enumerate().filter(|(_, change)| change.action.kind().is_some());
     let timed: Vec<_> = timed.map(|(index, change)| (change.at / SECOND, index)).collect();
     for second in timed.chunk_by(|a, b| a.0 == b.0) {
-        for &(_, index) in second.choose_multiple(random, MAX_PROBED_PER_S) {
+        for &(_, index) in second.choose_multiple(random, plan.spec.churn.probed_per_s as usize) {
             let change = &plan.changes[index];
             let probes = Chooser { plan, change, steady: &steady, random, most: PROBERS }.probes();
             (plan.changes[index].probes, plan.changes[index].sampled) = (probes, true);

@@ -235,6 +235,7 @@ pub struct Churn {
     pub reassigns_per_floating_ip_move: f64,
     pub tenant_zipf: f64,
     pub caller: Caller,
+    pub probed_per_s: u32,
 }
 
 /// Who makes the changes to ports, rules and routes. Only a member is held to rates and default quotas.
@@ -258,6 +259,7 @@ impl Default for Churn {
             reassigns_per_floating_ip_move: 1.0,
             tenant_zipf: 1.0,
             caller: Caller::Admin,
+            probed_per_s: 100,
         }
     }
 }
