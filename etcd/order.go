@@ -6,7 +6,9 @@ import (
 	"context"
 	"sync"
 	"time"
+	_ "unsafe" // for go:linkname
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,7 +23,40 @@ const (
 	markMemory    = 3 * time.Second
 )
 
-// Ends when the transaction with a mark has been proposed.
+// etcd raises this gauge just after each proposal.
+//
+//go:linkname proposalsPending go.etcd.io/etcd/server/v3/etcdserver.proposalsPending
+var proposalsPending prometheus.Gauge
+
+// Held from just before a proposal until just after it. On a busy machine, a thread can lose its core in between.
+type proposerLock struct {
+	prometheus.Gauge
+	held chan struct{}
+}
+
+var proposer = proposerLock{held: make(chan struct{}, 1)}
+
+func init() {
+	proposer.Gauge, proposalsPending = proposalsPending, &proposer
+}
+
+// The holder's proposal may be waiting for a leader, or may have failed.
+func (p *proposerLock) lock() {
+	select {
+	case p.held <- struct{}{}:
+	case <-time.After(orderPatience):
+	}
+}
+
+func (p *proposerLock) Inc() {
+	select {
+	case <-p.held:
+	default:
+	}
+	p.Gauge.Inc()
+}
+
+// Ends when the transaction with a mark is about to be proposed, and holds that lock.
 type proposal struct {
 	context.Context
 	note func()
@@ -54,6 +89,9 @@ func keepOrder() grpc.UnaryServerInterceptor {
 			return stock(ctx, request)
 		}
 		numbers := takeNumbers(txn)
+		if len(numbers[markField]) == 0 {
+			return stock(ctx, request)
+		}
 		if follows := numbers[followsField]; len(follows) > 0 {
 			select {
 			case <-find(follows[0]).Done():
@@ -66,7 +104,7 @@ func keepOrder() grpc.UnaryServerInterceptor {
 			}
 		})
 		defer note()
-		return stock(proposing{ctx, note}, request)
+		return stock(proposing{ctx, sync.OnceFunc(func() { proposer.lock(); note() })}, request)
 	}
 }
 
