@@ -99,3 +99,25 @@ fn a_bystander_confirms_twice_a_second_at_most_however_often_it_is_sent_somethin
         assert!((5..=10).contains(&(rig.agents[&BYSTANDER].confirmations - before)));
     }
 }
+
+#[test]
+fn the_edits_of_many_large_tenants_share_their_rounds() {
+    let (mut rig, tenants) = (Rig::new(HOSTS), (100..110).map(TenantId));
+    // Each is on other hosts, so no tenant's fan-out has all of another's.
+    let hosts = |tenant: TenantId| (2..=HOSTS).filter(move |n| n % 10 != tenant.0 % 10);
+    for tenant in tenants.clone() {
+        hosts(tenant).for_each(|n| rig.write(tenant, n, Some(Object::Port(port(n, n)))));
+    }
+    rig.pass(1000);
+    let before = rig.agents[&BYSTANDER].batches;
+    for tick in 0..200 {
+        let last = rig.versions.clone();
+        for tenant in tenants.clone() {
+            rig.write(tenant, 1_000 + tick, Some(Object::Rule(Rule::default())));
+        }
+        rig.pass(20);
+        let has = |tenant, n| rig.agents[&n].follower.held().get(&tenant) >= last.get(&tenant);
+        assert!(tenants.clone().all(|it| hosts(it).all(|n| has(it, n))));
+    }
+    assert!(rig.agents[&BYSTANDER].batches - before <= 4 * 60);
+}
