@@ -5,14 +5,16 @@
 
 use meshgate_model::Transaction;
 
+use super::writers::OtherWriters;
 use crate::{View, global::GlobalKey};
 
 /// A few milliseconds of the store's time.
 const KEYS_PER_SWEEP: usize = 64;
 const SWEEPS_PER_ROUND: usize = 128;
 
-pub(super) fn of_releases(view: &View) -> Vec<Transaction> {
-    let finished = view.finished_releases().take(KEYS_PER_SWEEP * SWEEPS_PER_ROUND);
+pub(super) fn of_releases(view: &View, others: &OtherWriters) -> Vec<Transaction> {
+    let finished = view.finished_releases().filter(|(key, _)| !others.has(key.network.tenant));
+    let finished = finished.take(KEYS_PER_SWEEP * SWEEPS_PER_ROUND);
     let finished = Vec::from_iter(finished.map(|(&key, it)| (GlobalKey::Release(key), it)));
     let sweeps = finished.chunks(KEYS_PER_SWEEP).map(|keys| Transaction {
         basis: view.revision,

@@ -10,7 +10,7 @@ use imbl::{OrdSet, Vector};
 use meshgate_model::{Id, TenantId, Transaction};
 use meshgate_neutron::{
     Resource, Shared, Tenant,
-    state::{Network, Port},
+    state::{Key, Network, Port},
 };
 
 use crate::{
@@ -69,14 +69,12 @@ impl Facts {
         self.rely_on(users);
     }
 
-    /// Adds the hosts that one write's `ids` have come to.
+    /// Adds the hosts that one write's `ids` have brought the tenant to. Where it has a port as stored, every view
+    /// since its first one there shows the host to be in use.
     pub fn add_placements(&mut self, (before, after): (&Tenant, &Tenant), ids: &[Id]) {
         for &id in ids {
             for host in after.get::<Port>(id).iter().flat_map(|it| it.object.placed_on()) {
-                if !before
-                    .get(id)
-                    .is_some_and(|it: &Port| it.object.placed_on().any(|it| it == host))
-                {
+                if before.ids(Key::Host(host)).next().is_none() {
                     self.begin_use(Shared::Host(host));
                 }
             }

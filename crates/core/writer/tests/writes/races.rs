@@ -334,3 +334,26 @@ fn a_port_on_an_external_network_changes_its_address_and_its_claim() {
     let take = |last| rig.send("admin", "POST", "ports", json!({"port": at(last)})).0;
     assert_eq!([78, 77].map(take), [409, 201]);
 }
+
+/// Only a tenant's first port on a host writes the key that a retirement guards.
+#[test]
+fn a_host_is_not_retired_while_one_port_takes_the_place_of_another() {
+    let (mut rig, network) = shared();
+    let on_host =
+        json!({"project_id": "owner", "network_id": network, "binding:host_id": "host-1"});
+    let placements = |rig: &Rig| {
+        let keys = rig.store.log.iter().flat_map(|it| &it.globals);
+        keys.filter(|it| it.0.starts_with("last-placement/")).count()
+    };
+    (0..3).for_each(|server| rig.feed(server));
+    let (before, first) = (placements(&rig), rig.make("admin", "port", on_host.clone()));
+    rig.feed(2);
+    rig.make("admin", "port", on_host);
+    rig.call("admin", "DELETE", &format!("ports/{first}"), Value::Null);
+    assert_eq!(placements(&rig) - before, 1);
+    // One has seen neither port, and the other only the first.
+    for server in [1, 2] {
+        let retire = plain(Work::Remove { name: "host-1".into(), force: false });
+        assert_eq!(rig.run(server, retire).response.status, 409);
+    }
+}

@@ -1377,3 +1377,27 @@ fn releases_are_swept_in_small_transactions_although_their_addresses_are_release
     }
     assert_eq!(count(&rig), 2, "the last port's address and MAC");
 }
+
+#[test]
+fn a_server_leaves_the_sweeps_of_a_tenant_to_its_writer_but_not_for_ever() {
+    for is_writer_alive in [false, true] {
+        let mut rig = start();
+        let (network, _) = rig.routed_network("a");
+        released(&mut rig, "a", &network);
+        let write_elsewhere = |rig: &mut Rig| {
+            rig.feed(1);
+            rig.run(1, post("admin", "network", json!({"project_id": "a"})));
+        };
+        let is_swept = |rig: &Rig| rig.store.globals.keys().all(|it| !it.starts_with("release/"));
+        write_elsewhere(&mut rig);
+        let began = rig.now;
+        while !is_swept(&rig) {
+            if is_writer_alive {
+                write_elsewhere(&mut rig);
+            }
+            hear(&mut rig, &BOTH);
+            assert!((rig.now - began).as_secs() < 20);
+        }
+        assert!((rig.now - began).as_secs() >= if is_writer_alive { 15 } else { 2 });
+    }
+}
