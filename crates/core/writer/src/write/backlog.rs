@@ -24,12 +24,14 @@ pub(super) struct Backlog {
     /// In this period.
     shortest: usize,
     answered: usize,
+    /// Writes a second. It falls slowly, so that one stall of the store does not shrink the backlog that it has caused.
+    rate: usize,
 }
 
 impl Backlog {
     pub fn new(most: usize) -> Self {
         let writes = Shares::new(most);
-        Self { writes, most, period_began: Duration::ZERO, shortest: 0, answered: 0 }
+        Self { writes, most, period_began: Duration::ZERO, shortest: 0, answered: 0, rate: 0 }
     }
 
     /// Returns whether there was room for the write.
@@ -37,7 +39,9 @@ impl Backlog {
         let elapsed = now.saturating_sub(self.period_began);
         if elapsed >= PERIOD {
             let rate = (self.answered as f64 / elapsed.as_secs_f64()) as usize;
-            let wanted = if self.shortest > STANDING { rate.max(MIN_CAPACITY) } else { self.most };
+            self.rate = rate.max(self.rate.midpoint(rate));
+            let is_standing = self.shortest > STANDING;
+            let wanted = if is_standing { self.rate.max(MIN_CAPACITY) } else { self.most };
             self.writes.set_capacity(wanted.min(self.most));
             (self.period_began, self.shortest, self.answered) = (now, self.writes.total(), 0);
         }

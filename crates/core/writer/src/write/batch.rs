@@ -22,6 +22,7 @@ use crate::{
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
+/// One for a distant store may have more records.
 const FULL_RECORDS: usize = 192;
 const FULL_BYTES: usize = 1 << 20;
 
@@ -109,8 +110,8 @@ impl<'a> Batch<'a> {
         std::mem::take(&mut self.relied_on)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.draft.touched().len() + self.saved_replies.len() >= FULL_RECORDS
+    pub fn is_full(&self, size: usize) -> bool {
+        self.draft.touched().len() + self.saved_replies.len() >= size.max(FULL_RECORDS)
             || self.bytes >= FULL_BYTES
     }
 

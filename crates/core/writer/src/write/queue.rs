@@ -55,6 +55,7 @@ pub struct WriteQueue<T> {
     /// Oldest first. Each builds on the one before.
     in_flight: VecDeque<InFlight<T>>,
     is_pipelined: bool,
+    batch_size: usize,
     /// No further transaction may follow those in flight.
     must_drain: bool,
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
@@ -115,6 +116,7 @@ impl<T> WriteQueue<T> {
             queue: Jobs::new(),
             in_flight: VecDeque::new(),
             is_pipelined: false,
+            batch_size: 0,
             must_drain: false,
             awaiting_read: Vec::new(),
             postponed: Vec::new(),
@@ -130,6 +132,11 @@ impl<T> WriteQueue<T> {
     /// One that also takes [`poll_ahead`](Self::poll_ahead).
     pub fn pipelined(tenant: TenantId) -> Self {
         Self { is_pipelined: true, ..Self::new(tenant) }
+    }
+
+    /// Lets its next transactions have so many records, if that is more than they would.
+    pub fn set_batch_size(&mut self, records: usize) {
+        self.batch_size = records;
     }
 
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
@@ -331,6 +338,7 @@ impl<T> WriteQueue<T> {
         self.is_lender = batch.tenant().is_lender();
         let turn = Steps::from_now();
         while self.pace.allows(turn.taken(), self.now)
+            && (jobs.is_empty() || !batch.is_full(self.batch_size))
             && let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs))
         {
             if is_ahead && (job.confirmed || self.has_key_in_flight(&job.write)) {
@@ -401,7 +409,8 @@ impl<T> WriteQueue<T> {
         if jobs.is_empty() {
             return None;
         }
-        let has_more = (batch.is_full() || self.pace.is_cut_short) && !self.queue.is_empty();
+        let has_more =
+            (batch.is_full(self.batch_size) || self.pace.is_cut_short) && !self.queue.is_empty();
         let Finished { mut transaction, tenant, saved_replies, written, usage, cost } =
             batch.finish();
         debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
@@ -619,6 +628,5 @@ impl<T> WriteQueue<T> {
 
 fn fits<T>(job: &Job<T>, batch: &Batch<'_>, taken: &[(Job<T>, Response)]) -> bool {
     let Some((first, _)) = taken.first() else { return true };
-    first.contested == job.contested
-        && !(first.alone || job.alone || batch.is_full() || batch.has_key_of(&job.write))
+    first.contested == job.contested && !(first.alone || job.alone || batch.has_key_of(&job.write))
 }

@@ -126,6 +126,12 @@ impl Scheduler {
         self.backlog.writes.held_by(&tenant)
     }
 
+    /// How many records a transaction may [take](crate::WriteQueue::set_batch_size). It grows with the round trip,
+    /// so that a tenant's rate does not depend on that.
+    pub fn batch_size(&self) -> usize {
+        self.window.batch_size()
+    }
+
     /// What the tenant may send now. If nothing, it waits for [`grant`](Self::grant) to name it.
     pub fn ask(&mut self, tenant: TenantId, has_moves: bool) -> Option<Scope> {
         // Large ones go in the order of their starts, or the largest would wait for many rounds.

@@ -21,19 +21,32 @@ pub(super) struct Window {
     size: usize,
     /// What a small transaction takes when it is this server's only one.
     idle_time: Option<Duration>,
-    /// The size that each of the latest transactions would have called for.
-    fitting: VecDeque<usize>,
+    latest: VecDeque<Sample>,
+}
+
+/// One saved transaction.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    /// Its own, and what was ahead of it.
+    work: usize,
+    took: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: MAX, idle_time: None, fitting: VecDeque::new() }
+        Self { size: MAX, idle_time: None, latest: VecDeque::new() }
     }
 }
 
 impl Window {
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// Half of what a store does at least, in the time that a transaction takes just now.
+    pub fn batch_size(&self) -> usize {
+        let quickest = self.latest.iter().map(|it| it.took).min().unwrap_or_default();
+        (least_work_in(quickest) / 2).min(MAX)
     }
 
     /// A transaction of this `cost` was sent behind so much `earlier` work, and was saved after `took`.
@@ -43,12 +56,19 @@ impl Window {
             let known = self.idle_time.map_or(took, |known| known.min(took));
             self.idle_time = Some(known + (took - known) / 16);
         }
+        self.latest.truncate(SAMPLES - 1);
+        self.latest.push_front(Sample { work: earlier + cost, took });
         let Some(idle_time) = self.idle_time else { return };
-        let fitting = (earlier + cost) as f64 * SLOWDOWN * idle_time.div_duration_f64(took);
-        self.fitting.truncate(SAMPLES - 1);
-        self.fitting.push_front(fitting as usize);
-        let least = (LEAST_RATE * idle_time.as_secs_f64()) as usize;
-        let best = self.fitting.iter().copied().fold(least, usize::max);
-        self.size = usize::midpoint(self.size, best.clamp(MIN, MAX));
+        // A busy server never sees the store idle, and the way there may have become slower since it last did.
+        // A delay that its own work cannot explain is no reason to send less.
+        let unexplained = |it: &Sample| least_work_in(it.took).saturating_sub(it.work);
+        let least = self.latest.iter().map(unexplained).min().max(Some(least_work_in(idle_time)));
+        let fitting = |it: &Sample| it.work as f64 * SLOWDOWN * idle_time.div_duration_f64(it.took);
+        let best = self.latest.iter().map(|it| fitting(it) as usize).max().max(least);
+        self.size = usize::midpoint(self.size, best.unwrap_or(MAX).clamp(MIN, MAX));
     }
+}
+
+fn least_work_in(time: Duration) -> usize {
+    (LEAST_RATE * time.as_secs_f64()) as usize
 }

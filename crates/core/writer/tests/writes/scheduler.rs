@@ -211,3 +211,20 @@ fn an_uneven_network_does_not_close_the_window() {
         send(other, None);
     }
 }
+
+#[test]
+fn a_way_to_the_store_that_slows_down_under_load_does_not_lower_the_rate() {
+    let mut model = Model { latency: 2, ..Model::new() };
+    model.offer(0, 1);
+    (0..10).for_each(|_| model.pass_a_millisecond());
+    model.latency = 30;
+    for _ in 0..5000 {
+        model.offer(0, 3);
+        model.offer(1 + u64::from(model.now) % 500, 1);
+        model.pass_a_millisecond();
+    }
+    let Tenant { refused, took, .. } = &model.tenants[&0];
+    let slowest = took.iter().max().unwrap();
+    assert!(*refused == 0 && *slowest < 150, "{refused} refused, {slowest} ms");
+    assert!(model.scheduler.batch_size() >= 300);
+}

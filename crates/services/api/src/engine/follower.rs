@@ -116,6 +116,13 @@ async fn follow(
             _ = ticks.tick() => follower.tick(),
             _ = rounds.tick() => follower.keep_up(),
         }
+        // Each new view wakes all who wait for one, and makes the next change copy what it touches.
+        for _ in 0..feed.len() {
+            feed.try_recv().into_iter().try_for_each(|item| follower.on_feed(item))?;
+        }
+        for _ in 0..events.len() {
+            events.try_recv().into_iter().for_each(|event| follower.on_event(event));
+        }
         let is_heard = || relays == 0 || follower.cache.has_heard_witnesses(follower.engine.now());
         follower.is_open = follower.is_open || follower.engine.is_loaded() && is_heard();
         if follower.is_open {

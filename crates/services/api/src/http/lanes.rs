@@ -14,7 +14,7 @@ use meshgate_model::TokenBucket;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-const CORES_PER_THREAD: usize = 4;
+const CORES_PER_THREAD: usize = 2;
 /// The busy lane gets a third of a contended core.
 const NICENESS: i32 = 5;
 
