@@ -104,6 +104,42 @@ fn three_machines_make_one_report() {
 }
 
 #[test]
+fn machines_behind_switches_carry_every_kind_of_packet_and_the_report_says_so() {
+    let may_isolate =
+        Command::new("unshare").args(["--net", "test", "-w", "/dev/net/tun"]).status();
+    if !may_isolate.is_ok_and(|it| it.success()) {
+        return meshgate_testkit::skip("root and /dev/net/tun");
+    }
+    let (dir, addresses) =
+        (tempfile::tempdir().unwrap(), [(); 3].map(|()| Loopback::any().unwrap()));
+    let (calm, _) = WORKLOAD.split_once("event = [").unwrap();
+    std::fs::write(dir.path().join("tiny.toml"), calm).unwrap();
+    let machines = addresses.each_ref().map(|loopback| loopback.address().to_string());
+    let bench = |machine: usize| {
+        let place = format!("--machines {} --machine {machine}", machines.join(","));
+        start(
+            dir.path(),
+            &format!("bench tiny.toml --skip-trial --switch 5000 {place} --out {machine}"),
+        )
+    };
+    let ended = [0, 1, 2].map(bench).map(finish);
+    let text = std::fs::read(dir.path().join("0/report.json")).expect(&ended[0].1);
+    let report: Value = serde_json::from_slice(&text).unwrap();
+    assert!(ended[0].1.contains("The switch was on, with a gap of at least 5"), "{}", ended[0].1);
+    for kind in ["leaked", "looped", "duplicated", "damaged", "crashed"] {
+        assert_eq!(report["violations"][kind], 0, "{}", report["details"]["violations"]);
+    }
+    let figure = |path: &str| report.pointer(path).unwrap().as_f64().unwrap();
+    assert!(figure("/connections/completed_per_s") * figure("/underlay/round_trip_ms/count") > 0.0);
+    for (nth, address) in machines.iter().enumerate() {
+        assert_eq!(report["machines"][nth]["address"], *address);
+        let [packets, bundles] =
+            ["packets", "bundles"].map(|it| figure(&format!("/machines/{nth}/switch/{it}_per_s")));
+        assert!(packets > bundles && bundles > 0.0, "{packets} packets in {bundles} bundles");
+    }
+}
+
+#[test]
 fn hosts_behind_slow_links_shed_nothing() {
     let (dir, addresses) =
         (tempfile::tempdir().unwrap(), [(); 3].map(|()| Loopback::any().unwrap()));

@@ -59,6 +59,12 @@ pub struct BenchArgs {
     /// In place of the trial, deal the load by what bare packets cost each machine, and refuse no run
     #[arg(long, requires = "machines", conflicts_with = "skip_trial", help_heading = MANY)]
     pub deal_by_cost: bool,
+    /// Carry the packets between two machines in bundles, at least this many microseconds apart. It needs root
+    // On a network whose cost is for each packet, it divides the machines' packets by up to ten. It is off because it
+    // adds a wait to every figure. Turn it on where the machines' links jam. See journal/switch.md.
+    #[arg(long = "switch", value_name = "GAP_US", requires = "machines", help_heading = MANY)]
+    #[arg(value_parser = clap::value_parser!(u32).range(0..=50_000))]
+    pub switch_gap_us: Option<u32>,
     /// The ports that each machine may use
     #[arg(long, value_name = "FIRST-LAST", default_value_t, help_heading = MANY)]
     pub ports: PortRange,

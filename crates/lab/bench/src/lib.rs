@@ -9,6 +9,7 @@
 //! | `coordinator` | the steps of a run, and the news of each change |
 //! | `api_driver` | the API's clients, and the check of its history |
 //! | `link` | the star between the coordinator and the machines |
+//! | `switch` | with `--switch`, the bundles that carry all packets between machines |
 //! | `trial` | whether the machines can carry their shares, tried with bare packets |
 //! | `results` | from each machine's result to the [`report`] |
 
@@ -32,10 +33,12 @@ mod results;
 mod run;
 mod site;
 pub mod summary;
+mod switch;
 mod trial;
 
 pub use args::{BenchArgs, MergeArgs, VmTransport};
 pub use run::{bench, merge};
+pub use switch::Switch;
 
 #[cfg(test)]
 mod tests {

@@ -161,7 +161,10 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
         let agents = [(it.hosts, "hosts"), (it.gateways, "gateways")].into_iter();
         let agents = agents.filter(|it| it.0 > 0).map(|(count, role)| format!("{count} {role}"));
         let runs: Vec<_> = it.control.iter().cloned().chain(agents).collect();
-        vec![
+        let switch = it
+            .switch
+            .map(|it| [it.packets_per_s, it.bundles_per_s, it.mean_wait_ms].map(number).join("; "));
+        let mut row = vec![
             format!("{index} ({}): {}", it.address, runs.join(", ")),
             [trips.p50, trips.p99, trips.max].map(ms).join("; "),
             it.underlay.lost.to_string(),
@@ -173,10 +176,14 @@ fn machines(report: &Report, breakdown: &Breakdown) -> String {
             format!("{:.2}", it.dealt_share),
             ms(it.generator_lag_p99_ms),
             summary::percent(it.first_try_share),
-        ]
+        ];
+        row.extend(switch);
+        row
     });
     let head = "machine|its own bare round trip, ms: p50; p99; max|lost|over 200 ms: going out; coming in|with peers|clock error, ms|stolen cores: mean; worst second|busy cores|dealt share|guests' lag: p99|first try";
-    table(head, rows)
+    let has_switch = report.machines.iter().any(|it| it.switch.is_some());
+    let more = if has_switch { "|its switch: packets a second; bundles; wait, ms" } else { "" };
+    table(&format!("{head}{more}"), rows)
 }
 
 /// Empty if there are no rows. The head's cells are parted by `|`.

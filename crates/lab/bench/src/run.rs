@@ -7,7 +7,7 @@ use meshgate_launcher::Cluster;
 use tokio::sync::SetOnce;
 
 use crate::{
-    BenchArgs, MergeArgs, coordinator,
+    BenchArgs, MergeArgs, Switch, coordinator,
     link::{Down, Hub, Spoke, Up},
     machine::{self, Cgroup},
     report::Verdict,
@@ -19,9 +19,10 @@ use crate::{
 /// For a last message to leave before the process ends.
 const FAREWELL: Duration = Duration::from_millis(300);
 
-/// Plays this machine's share of a workload.
-pub async fn bench(args: BenchArgs) -> Result<Verdict> {
-    let site = Site::new(args)?;
+/// Plays this machine's share of a workload. `switch` is what [`Switch::enter`] gave.
+pub async fn bench(args: BenchArgs, switch: Option<Arc<Switch>>) -> Result<Verdict> {
+    let site = Site::new(args, switch)?;
+    site.switch.as_ref().inspect(|switch| switch.pace(&site));
     results::prepare(&site.args.out)?;
     // It is dropped after the cluster, when it is empty.
     let cgroup = Cgroup::suits(&site).then(Cgroup::enter).flatten();

@@ -14,7 +14,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::BenchArgs;
+use crate::{BenchArgs, Switch};
 
 /// All that it takes to make the plan again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,21 +50,24 @@ pub(crate) struct Site {
     pub allowed_cores: CpuSet,
     /// Equal on machines that were given the same workload, list and secret.
     pub fingerprint: u64,
+    /// If there is one, the layout has the machines' addresses behind it.
+    pub switch: Option<Arc<Switch>>,
     /// A run on one machine keeps an address to itself, so that several can run side by side.
     loopback: Option<Arc<Loopback>>,
 }
 
 impl Site {
-    pub fn new(args: BenchArgs) -> Result<Self> {
+    pub fn new(args: BenchArgs, switch: Option<Arc<Switch>>) -> Result<Self> {
         let file = args.file.display().to_string();
         let text =
             std::fs::read_to_string(&args.file).with_context(|| format!("cannot read {file}"))?;
         let workload = Workload { text, scale: args.scale, sets: args.sets.clone() };
         let plan = Arc::new(workload.plan().context(file)?);
         let loopback = args.machines.is_empty().then(Loopback::any).transpose()?.map(Arc::new);
-        let machines = match &loopback {
-            Some(loopback) => vec![loopback.machine()],
-            None => args.machines.iter().map(|text| resolve(text)).collect::<Result<_>>()?,
+        let machines = match (&loopback, &switch) {
+            (Some(loopback), _) => vec![loopback.machine()],
+            (_, Some(switch)) => switch.inner_machines(),
+            _ => args.machines.iter().map(|text| resolve(text)).collect::<Result<_>>()?,
         };
         let (machine, count) = (args.machine.unwrap_or_default(), machines.len());
         ensure!(machine < count, "--machine must be below {count}, the length of --machines");
@@ -82,6 +85,7 @@ impl Site {
             args.ports,
             &args.secret,
             &args.api_flags,
+            args.switch_gap_us,
         );
         hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
         hasher.write_u8(args.deal_by_cost.into());
@@ -98,6 +102,7 @@ impl Site {
             cores,
             allowed_cores: sched_getaffinity(None).context("cannot tell which cores to use")?,
             fingerprint,
+            switch,
             loopback,
         })
     }
@@ -128,6 +133,11 @@ impl Site {
 
     pub fn machines(&self) -> usize {
         self.layout.machines().len()
+    }
+
+    /// A machine as `--machines` names it.
+    pub fn real_machine(&self, machine: usize) -> Machine {
+        self.switch.as_ref().map_or(self.layout.machines()[machine], |it| it.real_machine(machine))
     }
 
     /// How many times less often than usual a machine does its periodic chores, so that all machines
@@ -189,7 +199,7 @@ fn shape(plan: &Plan, args: &BenchArgs) -> Shape {
 }
 
 /// Reads `HOST` or `HOST=CORES`.
-fn resolve(text: &str) -> Result<Machine> {
+pub(crate) fn resolve(text: &str) -> Result<Machine> {
     let (name, cores) = text.trim().split_once('=').unwrap_or((text.trim(), "1"));
     let weight = cores.parse().with_context(|| format!("`{text}` is not HOST or HOST=CORES"))?;
     let found = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve `{name}`"))?;

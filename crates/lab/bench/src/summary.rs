@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt::Write};
 use meshgate_launcher::Scheduling;
 
 use crate::report::{
-    FalseAlarms, MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict,
+    FalseAlarms, MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, SwitchUse, Tail, Verdict,
     WeightedSpread, WriteFlood,
 };
 
@@ -70,7 +70,26 @@ pub(crate) fn fleet(report: &Report) -> String {
             "\nThe hold-down of a public address between tenants was shortened from {usual} s to {used} s."
         );
     }
-    text
+    text + &switch(&report.machines).unwrap_or_default()
+}
+
+/// A line that says so, if the run had `--switch`.
+fn switch(machines: &[Machine]) -> Option<String> {
+    let all = machines.iter().map(|it| it.switch).collect::<Option<Vec<_>>>()?;
+    let sum = |of: fn(&SwitchUse) -> f64| all.iter().map(of).sum::<f64>();
+    let packets = sum(|it| it.packets_per_s);
+    let [gap, packets, bundles, wait, lost] = [
+        all.first()?.least_gap_ms,
+        packets,
+        sum(|it| it.bundles_per_s),
+        sum(|it| it.mean_wait_ms * it.packets_per_s) / packets.max(1.0),
+        sum(|it| it.lost_bundles as f64),
+    ]
+    .map(number);
+    Some(format!(
+        "\nThe switch was on, with a gap of at least {gap} ms: {packets} packets a second crossed between machines \
+         in {bundles} bundles. A packet waited {wait} ms on average, and {lost} bundles were lost."
+    ))
 }
 
 pub(crate) fn verdict(report: &Report) -> String {

@@ -5,11 +5,11 @@
 mod cluster;
 mod guest;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use meshgate_bench::report::Verdict;
+use meshgate_bench::{Switch, report::Verdict};
 use meshgate_cli::{Exit, LAB_COMMANDS, LogArgs, print_completion};
 
 #[global_allocator]
@@ -55,16 +55,20 @@ fn main() -> ExitCode {
     // Only machine 0 makes API calls. With a thread for each core, a thousand others that are
     // rehearsed on one machine would run out of process ids.
     let is_follower = matches!(&cli.command, Command::Bench(args) if args.machine > Some(0));
-    meshgate_cli::run_on(is_follower.then_some(2), &cli.log, run(cli.command)).into()
+    // The runtime's threads must be born in the switch's network namespace.
+    let switch =
+        if let Command::Bench(args) = &cli.command { Switch::enter(args) } else { Ok(None) };
+    let command = async { run(cli.command, switch?).await };
+    meshgate_cli::run_on(is_follower.then_some(2), &cli.log, command).into()
 }
 
-async fn run(command: Command) -> Result<Exit> {
+async fn run(command: Command, switch: Option<Arc<Switch>>) -> Result<Exit> {
     Ok(match command {
         Command::Up(args) => cluster::up(args).await?.into(),
         Command::Down(args) => cluster::down(args).await?.into(),
         Command::Demo => meshgate_demo::play().await?.into(),
         Command::Guest(args) => guest::run(args).await?.into(),
-        Command::Bench(args) => exit_for(meshgate_bench::bench(args).await?),
+        Command::Bench(args) => exit_for(meshgate_bench::bench(args, switch).await?),
         Command::Merge(args) => exit_for(meshgate_bench::merge(args).await?),
         Command::Completion { shell } => print_completion(shell, all_commands())?.into(),
     })

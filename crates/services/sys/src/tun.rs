@@ -7,6 +7,7 @@ use std::{
     ffi::CString,
     fs::{File, OpenOptions},
     io, mem,
+    net::Ipv4Addr,
     os::{
         fd::{AsRawFd, OwnedFd},
         unix::fs::OpenOptionsExt,
@@ -32,6 +33,9 @@ const LINK_BUFFER_BYTES: usize = 4 << 20;
 /// The queue of a device that [`attach`] opens. All tenants share it, and in a flood the kernel's 500
 /// packets would overflow between two reads.
 const QUEUE_PACKETS: libc::c_int = 8_192;
+
+/// The size of a `virtio_net_hdr`.
+pub const HEADER_BYTES: usize = 10;
 
 /// What a device carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +65,40 @@ pub fn attach(name: &str, kind: Kind) -> io::Result<File> {
 /// Makes a TUN device that the kernel deletes, with its routes, when the process ends.
 pub fn make_transient(name: &str) -> io::Result<File> {
     open(name, Kind::Tun)
+}
+
+/// Moves the calling thread into a new network namespace, whose only way out is the TUN device that it gives.
+/// That has this address and netmask. No read is longer than its header and `mtu`.
+pub fn isolate(
+    (address, netmask): (Ipv4Addr, Ipv4Addr),
+    mtu: u32,
+    queue_packets: u32,
+) -> io::Result<File> {
+    const NAME: &str = "uplink";
+    // SAFETY: it takes no pointer, and with this flag leaves the files that threads share alone.
+    check(unsafe { libc::unshare(libc::CLONE_NEWNET) })?;
+    let (device, socket) = (make_transient(NAME)?, Socket::new(Domain::IPV4, Type::DGRAM, None)?);
+    set(&device, libc::TUNSETOFFLOAD, libc::TUN_F_CSUM.into())?;
+    let configure = |name, command, ifr_ifru| {
+        let request = libc::ifreq { ifr_ifru, ..request_for(name) };
+        // SAFETY: each command below reads one `ifreq`, whose name ends in a zero, and only the field that is set for it.
+        check(unsafe { libc::ioctl(socket.as_raw_fd(), command as _, &raw const request) })
+    };
+    let zeros = request_for(NAME).ifr_ifru;
+    let [mut number, mut up, mut ipv4] = [zeros; 3];
+    for (command, value) in [(libc::SIOCSIFMTU, mtu), (libc::SIOCSIFTXQLEN, queue_packets)] {
+        number.ifru_metric = value.cast_signed();
+        configure(NAME, command, number)?;
+    }
+    for (command, value) in [(libc::SIOCSIFADDR, address), (libc::SIOCSIFNETMASK, netmask)] {
+        let mut sa_data = [0; 14];
+        sa_data[2..6].copy_from_slice(&value.octets().map(|it| it as libc::c_char));
+        ipv4.ifru_addr = libc::sockaddr { sa_family: libc::AF_INET as _, sa_data };
+        configure(NAME, command, ipv4)?;
+    }
+    up.ifru_flags = libc::IFF_UP as _;
+    configure("lo", libc::SIOCSIFFLAGS, up)?;
+    configure(NAME, libc::SIOCSIFFLAGS, up).map(|_| device)
 }
 
 /// Attaches to a device that exists in this network namespace, or gives `None`.

@@ -21,7 +21,7 @@ pub(crate) struct Cgroup(PathBuf);
 
 impl Cgroup {
     pub fn suits(site: &Site) -> bool {
-        let machines = site.layout.machines().iter();
+        let machines = (0..site.machines()).map(|it| site.real_machine(it));
         machines.filter(|machine| machine.address.is_loopback()).count() <= MAX_ON_ONE_KERNEL
     }
 

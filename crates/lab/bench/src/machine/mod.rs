@@ -33,8 +33,10 @@ pub(crate) use underlay::{Ping, Pings};
 
 use self::faults::Downtime;
 use crate::{
+    Switch,
     clock::Clock,
     link::{Down, Ending, Spoke, Up},
+    report,
     results::{HeldTables, MachineResult},
     site::Site,
 };
@@ -84,10 +86,11 @@ pub(crate) async fn play(
             async { Ok(SystemLoad::read(site, clock).await) },
             async { Ok(cores::wake_ups(&site.plan, cluster, clock).await) },
             async { Ok(false_alarms::count(&site.plan, cluster, clock).await) },
+            async { Ok(Switch::measure(site, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
         )
     };
-    let (downtime, cpu, footprints, load, wake_ups, false_alarms, ending) = tokio::select! {
+    let (downtime, cpu, footprints, load, wake_ups, false_alarms, switch, ending) = tokio::select! {
         played = timeline => played?,
         never = send_heartbeats(site, spoke, &generator, clock) => match never {},
     };
@@ -103,7 +106,7 @@ pub(crate) async fn play(
         run: site.fingerprint ^ origin,
         index: site.machine,
         machines: site.machines(),
-        size: share::size(site, cluster),
+        size: report::Machine { switch, ..share::size(site, cluster) },
         processes: share::processes(site),
         clock_error: epoch.error.max(later.error + drift).as_micros() as Micros,
         agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),

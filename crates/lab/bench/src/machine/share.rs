@@ -122,7 +122,7 @@ pub(super) fn size(site: &Site, cluster: &Cluster) -> report::Machine {
         site.layout.on_machine(site.machine).filter(|place| place.id.role == role).count() as u32
     };
     report::Machine {
-        address: site.layout.machines()[site.machine].address.to_string(),
+        address: site.real_machine(site.machine).address.to_string(),
         cores: site.cores as u32,
         scheduling: cluster.scheduling(),
         host_cores: cluster.host_cores() as u32,

@@ -355,10 +355,26 @@ pub struct Machine {
     pub stolen_cores_max: f64,
     /// Between it and other machines.
     pub underlay: Underlay,
+    /// With `--switch`.
+    #[serde(default)]
+    pub switch: Option<SwitchUse>,
     /// Of the connections that its guests opened, as are the next two.
     pub generator_lag_p99_ms: f64,
     pub setup_p99_ms: f64,
     pub first_try_share: f64,
+}
+
+/// What one machine's switch sent to the other machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SwitchUse {
+    /// From one bundle to the next, between two machines with agents.
+    pub least_gap_ms: f64,
+    pub packets_per_s: f64,
+    pub bundles_per_s: f64,
+    /// Of a packet in its bundle.
+    pub mean_wait_ms: f64,
+    /// Of those that were sent to this machine.
+    pub lost_bundles: u64,
 }
 
 /// Plain UDP datagrams between machines, sent under the load and without Meshgate.
