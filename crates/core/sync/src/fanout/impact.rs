@@ -19,8 +19,8 @@ pub(super) struct Impact {
     pub public: bool,
     /// About how many bytes every host of the tenant will be sent for it.
     pub common_bytes: usize,
-    /// Whether it edits a rule, a route or a membership.
-    pub policy: bool,
+    /// Those of them that edit a rule, a route or a membership.
+    pub policy_bytes: usize,
     /// Whether it gives, changes or removes a port's name. Each address of a bound port has one.
     pub renames: bool,
     /// The addresses of the VMs that it adds, moves or edits.

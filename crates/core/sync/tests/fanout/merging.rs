@@ -102,22 +102,36 @@ fn a_bystander_confirms_twice_a_second_at_most_however_often_it_is_sent_somethin
 
 #[test]
 fn the_edits_of_many_large_tenants_share_their_rounds() {
-    let (mut rig, tenants) = (Rig::new(HOSTS), (100..110).map(TenantId));
-    // Each is on other hosts, so no tenant's fan-out has all of another's.
-    let hosts = |tenant: TenantId| (2..=HOSTS).filter(move |n| n % 10 != tenant.0 % 10);
+    let (mut rig, tenants) = (Rig::new(200), (100..115).map(TenantId));
+    // The first is on every host, and each other on a fifth of them.
+    let hosts = |it: TenantId| (2..=200).filter(move |n| it.0 == 100 || n % 5 == it.0 % 5);
     for tenant in tenants.clone() {
-        hosts(tenant).for_each(|n| rig.write(tenant, n, Some(Object::Port(port(n, n)))));
+        let ports = hosts(tenant).map(|n| (Id(n), Some(Object::Port(port(n, n)))));
+        rig.write_together(tenant, ports.collect());
     }
     rig.pass(1000);
     let before = rig.agents[&BYSTANDER].batches;
-    for tick in 0..200 {
+    for tick in 0..100 {
         let last = rig.versions.clone();
         for tenant in tenants.clone() {
             rig.write(tenant, 1_000 + tick, Some(Object::Rule(Rule::default())));
         }
+        // A real relay takes a while over a round.
+        rig.is_stepped = true;
         rig.pass(20);
+        rig.is_stepped = false;
+        rig.pump();
         let has = |tenant, n| rig.agents[&n].follower.held().get(&tenant) >= last.get(&tenant);
         assert!(tenants.clone().all(|it| hosts(it).all(|n| has(it, n))));
     }
-    assert!(rig.agents[&BYSTANDER].batches - before <= 4 * 60);
+    assert!(rig.agents[&BYSTANDER].batches - before <= 2 * 65);
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_the_placement_that_is_saved_with_it() {
+    let mut rig = large_tenant();
+    add_rule(&mut rig, 0);
+    let boots = (2_000..6_000).map(|n| (Id(n), Some(Object::Port(port(n, 999)))));
+    rig.write_together(TENANT, boots.chain([(Id(1_000), None)]).collect());
+    assert!((2..=HOSTS).all(|host| rig.current(TENANT).contains(&host)));
 }
