@@ -150,7 +150,7 @@ linearizability: programs ## Record API histories under faults, and check them w
 	rm -rf out/histories
 	for seed in $(SEEDS); do \
 		$(TARGET)/release/meshgate-histories --seed $$seed --store-replicas $$((5 - seed % 2 * 2)) \
-			--out out/histories/$$seed || exit; \
+			--out out/histories/$$seed $(ARGS) || exit; \
 	done
 	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
 

@@ -170,7 +170,7 @@ fn observe(operation: Operation, body: &Value) -> Operation {
     Operation { seen: text(&body["network"]["name"]).into(), revision, ..operation }
 }
 
-fn project(index: usize) -> String {
+pub fn project(index: usize) -> String {
     format!("project-{}", index % PROJECTS)
 }
 

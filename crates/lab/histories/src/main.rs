@@ -2,6 +2,7 @@
 //! paused, cut off and given old or empty disks. `tests/linearizability` checks the record, and
 //! `make linearizability` runs both.
 
+mod churn;
 mod clients;
 mod faults;
 mod operation;
@@ -36,6 +37,9 @@ struct Args {
     /// 3 or 5
     #[arg(long, default_value_t = 3)]
     store_replicas: usize,
+    /// Also make and delete so many ports a second in the same projects. Those calls are not recorded
+    #[arg(long, default_value_t = 0)]
+    ports_per_s: usize,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -52,7 +56,9 @@ async fn main() -> Result<()> {
     let (objects, mut history) = Objects::create(&cluster).await?;
     let until = Instant::now() + Duration::from_secs(args.seconds);
     let clients = (0..CLIENTS).map(|client| objects.use_until(client, args.seed, until));
-    let (played, faults) = tokio::join!(join_all(clients), faults::run(&cluster, args.seed, until));
+    let churn = churn::run(cluster.admin(), args.ports_per_s, until);
+    let (played, faults, churned) =
+        tokio::join!(join_all(clients), faults::run(&cluster, args.seed, until), churn);
     history.extend(played.concat());
     let last_reads = objects.read_all(&history).await;
     history.extend(last_reads.iter().flatten().cloned());
@@ -61,6 +67,7 @@ async fn main() -> Result<()> {
     faults.and(last_reads)?;
     ensure!(cluster.crashes().is_empty(), "{}", cluster.crashes().join("\n"));
     cluster.stop().await?;
+    println!("{} further writes of ports were saved", churned?);
     summarize(&history)
 }
 
