@@ -47,6 +47,6 @@ pub use settings::Settings;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
     ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,
-    Overloaded, Position, Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet,
+    Overloaded, Position, Scheduler, Scope, Share, Step, Work, Write, WriteQueue, check_fleet,
     rehearse_import, set_fleet,
 };

@@ -119,6 +119,17 @@ impl Request {
         matches!(self.route, Route::Action(_, action, _) if action.path.starts_with("remove_"))
     }
 
+    /// Whether it is one of the usual ways to take a permission away: it deletes a rule, is a [removal](Self::is_removal), or
+    /// sets a port's groups or whether it is up.
+    pub fn may_revoke(&self) -> bool {
+        let sets = |field| self.body.get("port").is_some_and(|port| port.get(field).is_some());
+        match &self.route {
+            Route::Item(item, _) if self.is_delete() => item.collection.kind == Kind::Rule,
+            Route::Item(..) => sets("security_groups") || sets("admin_state_up"),
+            _ => self.is_removal(),
+        }
+    }
+
     /// Whether it is an admin's write that puts an existing port on a host, or a step of a live
     /// migration. A VM is waiting for each of those.
     pub fn is_move(&self) -> bool {

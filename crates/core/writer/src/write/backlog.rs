@@ -16,9 +16,19 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// It keeps this much room however little was answered, as during an election.
 const MIN_CAPACITY: usize = 1024;
 
+/// A [payer's](super::Work::payer) part of the backlog. Its revocations have one of their own, so that a burst of its
+/// boots cannot have them refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Share {
+    /// For those that may take a permission away.
+    Revocations(TenantId),
+    /// For all others.
+    Writes(TenantId),
+}
+
 #[derive(Debug)]
 pub(super) struct Backlog {
-    pub writes: Shares<TenantId>,
+    pub writes: Shares<Share>,
     most: usize,
     period_began: Duration,
     /// In this period.
@@ -35,7 +45,7 @@ impl Backlog {
     }
 
     /// Returns whether there was room for the write.
-    pub fn admit(&mut self, payer: TenantId, now: Duration) -> bool {
+    pub fn admit(&mut self, share: Share, now: Duration) -> bool {
         let elapsed = now.saturating_sub(self.period_began);
         if elapsed >= PERIOD {
             let rate = (self.answered as f64 / elapsed.as_secs_f64()) as usize;
@@ -45,15 +55,15 @@ impl Backlog {
             self.writes.set_capacity(wanted.min(self.most));
             (self.period_began, self.shortest, self.answered) = (now, self.writes.total(), 0);
         }
-        let has_room = self.writes.held_by(&payer) < MIN_SHARE || self.writes.has_room(&payer, 1);
+        let has_room = self.writes.held_by(&share) < MIN_SHARE || self.writes.has_room(&share, 1);
         if has_room {
-            self.writes.take(payer, 1);
+            self.writes.take(share, 1);
         }
         has_room
     }
 
-    pub fn answered(&mut self, payer: TenantId, writes: usize) {
-        self.writes.give_back(&payer, writes);
+    pub fn answered(&mut self, share: Share, writes: usize) {
+        self.writes.give_back(&share, writes);
         self.answered += writes;
         self.shortest = self.shortest.min(self.writes.total());
     }

@@ -1,9 +1,12 @@
-//! The writes that wait in one tenant's queue: moves first, and otherwise in the order of arrival.
+//! The writes that wait in one tenant's queue: moves first, then revocations, and otherwise in the order of arrival.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
 use super::Write;
 use crate::global::Fact;
+
+/// How much later than another write a revocation may have come, and still go before it.
+const MAX_LEAD: Duration = Duration::from_secs(2);
 
 /// Which of a tenant's waiting writes may go into its next transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,16 +35,17 @@ pub(super) struct Job<T> {
 
 pub(super) struct Jobs<T> {
     moves: VecDeque<Job<T>>,
+    revocations: VecDeque<Job<T>>,
     others: VecDeque<Job<T>>,
 }
 
 impl<T> Jobs<T> {
     pub fn new() -> Self {
-        Self { moves: VecDeque::new(), others: VecDeque::new() }
+        Self { moves: VecDeque::new(), revocations: VecDeque::new(), others: VecDeque::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.moves.is_empty() && self.others.is_empty()
+        self.moves.is_empty() && self.revocations.is_empty() && self.others.is_empty()
     }
 
     pub fn has_moves(&self) -> bool {
@@ -66,18 +70,29 @@ impl<T> Jobs<T> {
         scope: Scope,
         fits: impl FnOnce(&mut Job<T>) -> bool,
     ) -> Option<Job<T>> {
-        let only_moves = self.has_moves() || scope == Scope::Moves;
-        if only_moves { &mut self.moves } else { &mut self.others }.pop_front_if(fits)
+        if self.has_moves() || scope == Scope::Moves {
+            return self.moves.pop_front_if(fits);
+        }
+        // Those that came long after another write do not pass it, or a flood of them would starve it.
+        let is_due =
+            |job: &Job<T>| self.others.front().is_none_or(|it| job.came < it.came + MAX_LEAD);
+        let is_revocation = self.revocations.front().is_some_and(is_due);
+        if is_revocation { &mut self.revocations } else { &mut self.others }.pop_front_if(fits)
     }
 
     pub fn extract(&mut self, is_wanted: impl Fn(&Job<T>) -> bool) -> Vec<Job<T>> {
-        let all = mem::take(&mut self.moves).into_iter().chain(mem::take(&mut self.others));
+        let Self { moves, revocations, others } = mem::replace(self, Self::new());
+        let all = moves.into_iter().chain(revocations).chain(others);
         let (wanted, rest): (Vec<_>, Vec<_>) = all.partition(is_wanted);
         rest.into_iter().for_each(|job| self.push_back(job));
         wanted
     }
 
     fn lane(&mut self, job: &Job<T>) -> &mut VecDeque<Job<T>> {
-        if job.write.work.is_move() { &mut self.moves } else { &mut self.others }
+        match &job.write.work {
+            work if work.is_move() => &mut self.moves,
+            work if work.may_revoke() => &mut self.revocations,
+            _ => &mut self.others,
+        }
     }
 }

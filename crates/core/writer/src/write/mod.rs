@@ -25,6 +25,7 @@ mod window;
 
 use std::time::Duration;
 
+pub use backlog::Share;
 pub(crate) use cost::{bytes_of_change, bytes_of_globals};
 pub use fleet_file::{FleetChanges, InService, check_fleet, set_fleet};
 pub use group_commit::GroupCommit;
@@ -106,6 +107,19 @@ impl Work {
     /// The tenant whose rates and backlog it counts against. On a shared network that is the caller's own.
     pub fn payer(&self) -> TenantId {
         if let Self::Request(request) = self { request.payer() } else { self.tenant() }
+    }
+
+    /// What it counts towards in a server's backlog.
+    pub fn share(&self) -> Share {
+        if self.may_revoke() {
+            Share::Revocations(self.payer())
+        } else {
+            Share::Writes(self.payer())
+        }
+    }
+
+    fn may_revoke(&self) -> bool {
+        matches!(self, Self::Request(request) if request.may_revoke())
     }
 
     /// Whether a VM waits for it, or a write that is saved already. These go before all other writes.

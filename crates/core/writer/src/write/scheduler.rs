@@ -12,7 +12,7 @@ use std::{
 
 use meshgate_model::{TenantId, TokenBucket};
 
-use super::{Answer, Scope, Work, backlog::Backlog, window::Window};
+use super::{Answer, Scope, Share, Work, backlog::Backlog, window::Window};
 use crate::Settings;
 
 /// A quiet tenant saves up this much work, about ten small transactions. While that lasts it goes
@@ -108,12 +108,12 @@ impl Scheduler {
         account.offered.charge(1, MODEST_WRITES_PER_S, now);
         let burst = Duration::from_secs(MODEST_BURST as u64) / MODEST_WRITES_PER_S as u32;
         account.is_modest = account.offered.time_to_fill(now) <= burst;
-        self.backlog.admit(work.payer(), now).then_some(true).ok_or(Overloaded)
+        self.backlog.admit(work.share(), now).then_some(true).ok_or(Overloaded)
     }
 
-    /// So many of a [payer's](Work::payer) writes have left the backlog.
-    pub fn answered(&mut self, tenant: TenantId, writes: usize) {
-        self.backlog.answered(tenant, writes);
+    /// So many writes of this [share](Work::share) have left the backlog.
+    pub fn answered(&mut self, share: Share, writes: usize) {
+        self.backlog.answered(share, writes);
     }
 
     /// How many writes are in the backlog.
@@ -123,7 +123,8 @@ impl Scheduler {
 
     /// How many of them are this tenant's.
     pub fn backlog_of(&self, tenant: TenantId) -> usize {
-        self.backlog.writes.held_by(&tenant)
+        let shares = [Share::Revocations(tenant), Share::Writes(tenant)];
+        shares.iter().map(|it| self.backlog.writes.held_by(it)).sum()
     }
 
     /// How many records a transaction may [take](crate::WriteQueue::set_batch_size). It grows with the round trip,
@@ -171,7 +172,7 @@ impl Scheduler {
     }
 
     fn expected_cost(&self, tenant: TenantId) -> usize {
-        TRANSACTION_COST + self.backlog.writes.held_by(&tenant)
+        TRANSACTION_COST + self.backlog_of(tenant)
     }
 
     fn begin(&mut self, Place { start, tenant, .. }: Place, scope: Scope) {

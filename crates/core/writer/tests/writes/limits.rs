@@ -312,6 +312,26 @@ fn a_move_overtakes_the_writes_that_wait_in_its_tenant() {
 }
 
 #[test]
+fn a_revocation_overtakes_the_writes_that_wait_in_its_tenant_unless_they_are_about_to_expire() {
+    for waited_ms in [0, 2500] {
+        let mut rig = Rig::new("198.18.0.0/24");
+        let (network, _) = rig.routed_network("a");
+        let group = rig.create("a", "security_group", json!({}));
+        let rule =
+            json!({"security_group_rule": {"security_group_id": group, "direction": "ingress"}});
+        let rule = rig.call("a", "POST", "security-group-rules", rule);
+        let port = json!({"port": {"project_id": "a", "network_id": network}});
+        let boots =
+            (0..400).map(|_| rig.submit(0, write("admin", "POST", "ports", port.clone(), None)));
+        let last = boots.last().unwrap();
+        rig.pass(waited_ms);
+        let path = format!("security-group-rules/{}", rule["id"].as_str().unwrap());
+        assert!(rig.run(0, write("a", "DELETE", &path, json!(null), None)).response.is_success());
+        assert_eq!(rig.answer(last).is_some(), waited_ms > 0);
+    }
+}
+
+#[test]
 fn a_write_with_a_large_reply_counts_by_that_reply() {
     let mut rig = Rig::new("198.18.0.0/24");
     let group = rig.create("a", "security_group", json!({}));

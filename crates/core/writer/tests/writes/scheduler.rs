@@ -6,7 +6,7 @@ use std::{
 };
 
 use meshgate_model::TenantId;
-use meshgate_writer::{Scheduler, Scope, Settings, Work};
+use meshgate_writer::{Scheduler, Scope, Settings, Share, Work};
 use serde_json::json;
 
 use crate::rig::write;
@@ -87,7 +87,7 @@ impl Model {
             };
             let tenant = self.tenants.get_mut(&id).unwrap();
             for (came, is_move) in tenant.in_flight.drain(..) {
-                self.scheduler.answered(TenantId(id), usize::from(!is_move));
+                self.scheduler.answered(Share::Writes(TenantId(id)), usize::from(!is_move));
                 if is_move { &mut tenant.moves_took } else { &mut tenant.took }
                     .push(self.now - came);
             }
@@ -227,4 +227,13 @@ fn a_way_to_the_store_that_slows_down_under_load_does_not_lower_the_rate() {
     let slowest = took.iter().max().unwrap();
     assert!(*refused == 0 && *slowest < 150, "{refused} refused, {slowest} ms");
     assert!(model.scheduler.batch_size() >= 300);
+}
+
+#[test]
+fn a_tenant_whose_boots_are_refused_can_still_revoke() {
+    let mut scheduler = Scheduler::new(&Settings::default());
+    let boot = write("a", "POST", "ports", json!({"port": {}}), None).work;
+    while scheduler.admit(&boot, Duration::ZERO).is_ok() {}
+    let revocation = write("a", "DELETE", "security-group-rules/r", json!(null), None).work;
+    assert!((0..100).all(|_| scheduler.admit(&revocation, Duration::ZERO).is_ok()));
 }

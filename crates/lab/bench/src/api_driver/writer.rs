@@ -146,11 +146,14 @@ impl ApiDriver {
         let member = self.members.get(write.tenant as usize).filter(|_| write.is_members);
         let (client, mut doubt) = (member.unwrap_or(&self.servers.client), None);
         let kind = policy.change.and_then(|change| self.plan.change(change).action.kind());
-        let is_move = kind == Some(ChangeKind::Move);
+        let goes_first = matches!(
+            kind,
+            Some(ChangeKind::Move | ChangeKind::Rule | ChangeKind::Group | ChangeKind::Route)
+        );
         for (turn, pause) in pauses().enumerate() {
             let sent = Instant::now();
-            // A move does not wait behind its tenant's storm in the server, and must not here.
-            let place = match is_move {
+            // A move or a revocation does not wait behind its tenant's storm in the server, and must not here.
+            let place = match goes_first {
                 true => None,
                 false => Some(self.write_places[write.tenant as usize].acquire().await),
             };
