@@ -100,3 +100,11 @@ Relays then use 0.7 of a core each, and hosts 91 cores for changes and probes. T
 - **That stolen time was the price of waking a sleeping core.** A pure CPU load on all machines lost 1%, and the benchmark 14%. But keeping every core spinning made all worse, and the loss stayed. It follows the rate of packets.
 - **That a short CPU test picks the good machines.** The worst two of the first run had passed it. Nor did one run pick them for the next: after the 16 worst were left out, others jammed.
 - **That 8 cores would absorb a stall.** They ended the full cores, and let each machine be given more packets than its tunnel carries.
+
+## Three more questions for many machines
+
+One machine cannot carry 4,000 hosts at these rates, nor give the control plane real round trips.
+
+1. Does the full load hold once [the machines' links carry bundles](switch.md)?
+2. Is the burst of `corvale-churn` taken without a refusal, now that [a tenant's writes](writes.md) and the relays' rounds cost less? And `region`?
+3. What does a lost zone cost the others, and how many false alarms do quick detectors give on machines that lose cores?
