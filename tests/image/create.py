@@ -14,7 +14,7 @@ with open("/etc/meshgate/cluster.json") as file:
 path, body = sys.argv[1:]
 method = "PUT" if "/" in path else "POST"
 if method == "POST":
-    path, body = f"{path}s", json.dumps({path: json.loads(body)})
+    path, body = f"{path}s", json.dumps({path.replace("-", "_"): json.loads(body)})
 headers = {"X-Auth-Token": cluster["tokens"]["admin"], "Content-Type": "application/json"}
 request = urllib.request.Request(f"{cluster['api'][0]}/v2.0/{path}", body.encode(), headers, method=method)
 try:

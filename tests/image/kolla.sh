@@ -9,14 +9,14 @@ install_by_kolla() {
   mount -t overlay -o lowerdir=/etc,upperdir=etc/upper,workdir=etc/work none /etc
   mount -t overlay -o "lowerdir=$venv,upperdir=venv/upper,workdir=venv/work" none "$venv"
   rm -rf /etc/kolla && mkdir /etc/kolla
-  printf '%s\n' 'network_interface: eth0' "kolla_internal_vip_address: $router" >/etc/kolla/globals.yml
+  printf '%s\n' 'network_interface: eth0' "kolla_internal_vip_address: $router" "ansible_python_interpreter: $venv/bin/python" >/etc/kolla/globals.yml
   printf '%s\n' 'metadata_secret: shared-with-nova' "neutron_keystone_password: 'a\"b'" >/etc/kolla/passwords.yml
   awk '/^\[/ { group = $0; print; next } group ~ /:children/' "$venv/share/kolla-ansible/ansible/inventory/multinode" |
     sed 's/^\[control\]/&\ncontrol-[0:2]/; s/^\[network\]/&\ngateway-[0:1]/; s/^\[compute\]/&\nhost-[0:1]/' >inventory
   deployer() (
     cd "$project"
     export VIRTUAL_ENV=$venv PATH=$venv/bin:$PATH INVENTORY=$work/inventory ANSIBLE_HOME=$work/ansible ANSIBLE_FORKS=7
-    export ANSIBLE_SSH_EXECUTABLE=$here/ssh ANSIBLE_PIPELINING=1 ANSIBLE_SSH_TRANSFER_METHOD=piped ANSIBLE_PYTHON_INTERPRETER=$venv/bin/python
+    export ANSIBLE_SSH_EXECUTABLE=$here/ssh ANSIBLE_PIPELINING=1 ANSIBLE_SSH_TRANSFER_METHOD=piped
     export ANSIBLE_BECOME_METHOD=su
     bash -ec "$1" </dev/null >"$work/play.log" 2>&1 || { tail -n 40 "$work/play.log"; false; }
     sed -n '/PLAY RECAP/,$p' "$work/play.log"

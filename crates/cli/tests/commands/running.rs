@@ -166,3 +166,23 @@ fn prometheus_discovers_each_process_until_its_machine_is_retired() {
     eventually("it is retired", || founder.run("retire gateway-0").code == Some(0));
     eventually("the gateway is gone", || targets() == all[1..]);
 }
+
+#[test]
+fn a_server_with_tls_makes_plain_links_only_for_a_trusted_proxy_whose_front_is_plain() {
+    let (mut founder, runtime) = (Machine::founder(), tokio::runtime::Runtime::new().unwrap());
+    let url = format!("https://{}:9696/", founder.address);
+    let tls = meshgate_pki::client_config_trusting(&founder.path("ca.pem")).unwrap();
+    let client = reqwest::Client::builder().no_proxy().use_preconfigured_tls((*tls).clone());
+    let client = client.build().unwrap();
+    let links_with = |said: &str, scheme: &str| {
+        let request = client.get(&url).header("X-Forwarded-Proto", said);
+        let text = runtime.block_on(async { request.send().await?.text().await });
+        text.is_ok_and(|it| it.contains(&format!("\"{scheme}://")))
+    };
+    eventually("a stranger is not believed", || links_with("http", "https"));
+    edit(&founder, "API_FLAGS=--trusted-proxies 127.0.0.0/8");
+    founder.stop("api");
+    founder.start(&["api"]);
+    eventually("a trusted proxy is", || links_with("http", "http"));
+    eventually("a front with TLS keeps it", || links_with("https", "https"));
+}

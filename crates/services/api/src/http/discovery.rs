@@ -40,10 +40,13 @@ impl Root {
             return Self(url.trim_end_matches('/').to_owned());
         }
         let said = Forwarded::of(&parts.headers);
+        let is_trusted = server.is_trusted_proxy(peer_of(parts));
         // A client sends its token to each link, and a proxy that ends TLS need not say so.
-        let is_secure = !server.args.no_tls || said.is_https.unwrap_or_else(|| !is_direct(parts));
-        let said =
-            if server.is_trusted_proxy(peer_of(parts)) { said } else { Forwarded::default() };
+        let is_secure = match server.args.no_tls {
+            true => said.is_https.unwrap_or_else(|| !is_direct(parts)),
+            false => !is_trusted || said.is_https != Some(false),
+        };
+        let said = if is_trusted { said } else { Forwarded::default() };
         let host = match said.host.or(asked_host(parts)) {
             Some(host) => match said.port.filter(|_| host.port().is_none()) {
                 Some(port) => format!("{host}:{port}"),
