@@ -444,6 +444,9 @@ fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_trans
     eventually("the guest has left", has_left);
     let relays = flag(&cloud, "host-0", "--relays");
     cloud.restart_with("host-0", |word| if word == relays { "127.0.0.1:9" } else { word });
+    eventually("no peer carries its stream", || {
+        cloud.ask("host-0", json!({"query": "cut", "on": true})).is_some()
+    });
 
     is_refused(&cloud, "host-0", &mut newer);
 

@@ -113,6 +113,9 @@ fn restore_an_old_backup(is_wiped: bool) {
     let relays = flag(&cloud, "host-1", "--relays");
     cloud.kill("host-1");
     cloud.restart_with("host-1", |word| if word == relays { "127.0.0.1:1" } else { word });
+    eventually("no peer carries its stream", || {
+        cloud.ask("host-1", json!({"query": "cut", "on": true})).is_some()
+    });
     for line in
         ["enrol host-9 --tunnel 127.0.0.1:9 --out nine", "retire host-9", "retire host-2 --force"]
     {
@@ -141,7 +144,11 @@ fn restore_an_old_backup(is_wiped: bool) {
     let mut names = listed(&cloud, "/meshgate/v1/hosts", "hosts", "name");
     names.retain(|name| name.as_str().unwrap().starts_with("host"));
     assert_eq!(names, ["host-0", "host-1"]);
-    // A restore may have erased a rule, so a host that has missed it takes no new call.
+    // It still has the keys. But a restore may have erased a rule, so it is cut off until a peer carries its stream.
+    eventually("its packets are read, and refused", || {
+        !reaches(&unheard, honest.address()) && cloud.drops("host-0", &["below_floor"]) > Some(0)
+    });
+    cut(&cloud, "host-1", false);
     assert_alive(&open, "after the restore");
     unheard.exchange(honest.address(), &honest);
     assert!(!reaches(&thief, honest.address()) && !reaches(&thief, SERVER));

@@ -59,8 +59,10 @@ reasons! {
     UnreadableConfig = "unreadable_config",
     /// This agent has rebooted or was erased by a restore, and its config may allow what the tenant forbids.
     Outdated = "outdated",
-    /// It would open a flow, and this host lacks a change that may have taken its permission away.
+    /// This host lacks a change that took a permission away, which its sender has.
     LacksChange = "lacks_change",
+    /// Its sender's host lacks such a change, which this agent has had for seconds.
+    BelowFloor = "below_floor",
     /// The port is not bound here.
     NotHere = "not_here",
     /// The port that sent it is unknown, or has been deleted.

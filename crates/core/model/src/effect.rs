@@ -63,26 +63,14 @@ impl Object {
         }
     }
 
-    /// Whether the write that has made it so may have taken a permission away, whatever it was before.
-    pub fn may_have_taken_away(&self) -> bool {
-        match self {
-            Self::Port(_) | Self::Router(_) | Self::AddressGroup(_) | Self::Unknown(_) => true,
-            Self::Network(it) => !it.up || it.is_withheld,
-            Self::Rule(_) => true,
-            Self::Subnet(_) => false,
-            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
-            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
-            Self::FloatingQos(_) => false,
-            Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
-        }
-    }
-
     fn creation_takes_away(&self) -> bool {
         match self {
             // An interface is a new route. What a VM's port takes from a pair, that pair's own host sees to.
             Self::Port(port) => port.router.is_some(),
+            // The outside may no longer call from its addresses.
+            Self::Subnet(_) => true,
             // Each of these only allows, or only describes.
-            Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
+            Self::Network(_) | Self::Router(_) => false,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
@@ -201,13 +189,18 @@ impl Object {
                 metadata_hop: _,
                 users: _,
                 unknown: _,
-            }) => None,
+            }) => Some(false),
             Self::AddressGroup(AddressGroup { prefixes, unknown: _ }) => {
                 let Self::AddressGroup(new) = new else { return None };
                 Some(loses(prefixes, &new.prefixes))
             }
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
-            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => None,
+            // A middlebox's host asks whether it admits anybody, before it passes on a source that poses as the tenant.
+            Self::Listener(old) => {
+                let Self::Listener(new) = new else { return None };
+                Some(old.allowed != new.allowed)
+            }
+            Self::Balancer(_) | Self::Pool(_) => None,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => None,
             Self::FloatingQos(_) => None,
             Self::RetiredName(_) | Self::Unknown(_) => None,

@@ -43,9 +43,16 @@ impl Agent {
 
     /// Says what its config has taken away.
     pub fn learn_revocations(&mut self, news: &[(TenantId, Version)]) {
+        if let Self::Host(host) = self {
+            host.learn_revocations(news);
+        }
+    }
+
+    /// Says below which versions other hosts are cut off.
+    pub fn raise_floors(&mut self, floors: &[(TenantId, Version)]) {
         match self {
-            Self::Host(host) => host.learn_revocations(news),
-            Self::Gateway(gateway) => gateway.learn_revocations(news),
+            Self::Host(host) => host.raise_floors(floors),
+            Self::Gateway(gateway) => gateway.raise_floors(floors),
         }
     }
 

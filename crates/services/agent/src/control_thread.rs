@@ -27,7 +27,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use meshgate_model::ClearedEpochs;
+use meshgate_model::{ClearedEpochs, TenantId, Version};
 use meshgate_wire::stream::{Devices, FromAgent, Update};
 use mio::{Events, Poll, Registry, Waker};
 
@@ -210,24 +210,26 @@ impl Workers for RemoteWorker {
 struct OwnedConfig {
     /// Each update without its entries, and then those.
     updates: Vec<(Update<'static>, Vec<u8>)>,
+    floors: Vec<(TenantId, Version)>,
     is_current: bool,
     cleared: ClearedEpochs,
     freshness: Option<Freshness>,
 }
 
 impl OwnedConfig {
-    fn copy(Config { updates, is_current, cleared, freshness }: Config<'_>) -> Self {
+    fn copy(Config { updates, floors, is_current, cleared, freshness }: Config<'_>) -> Self {
         let copy = |&Update { tenant, kind, version, entries }: &Update<'_>| {
             (Update { tenant, kind, version, entries: &[] }, entries.to_vec())
         };
-        Self { updates: updates.iter().map(copy).collect(), is_current, cleared, freshness }
+        let (updates, floors) = (updates.iter().map(copy).collect(), floors.to_vec());
+        Self { updates, floors, is_current, cleared, freshness }
     }
 
     fn apply_to(&self, worker: &mut impl Workers) {
-        let Self { ref updates, is_current, cleared, freshness } = *self;
+        let Self { ref updates, ref floors, is_current, cleared, freshness } = *self;
         let updates: Vec<_> =
             updates.iter().map(|(head, entries)| Update { entries, ..*head }).collect();
-        worker.apply(Config { updates: &updates, is_current, cleared, freshness });
+        worker.apply(Config { updates: &updates, floors, is_current, cleared, freshness });
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Hint {
     Want(Want),
     /// Telling a host that it is behind in a tenant.
     Behind(HostId, TenantId),
+    /// Showing a host or gateway this host's version of a tenant.
+    HasVersion(HostId, TenantId),
     /// Telling a host or gateway that a VM has moved.
     Moved(HostId, ObjectRef),
     /// Asking a host or gateway whether a port has stayed here.
@@ -31,7 +33,9 @@ pub enum Hint {
 impl Hint {
     fn tenant(self) -> TenantId {
         match self {
-            Self::Want(Want { tenant, .. }) | Self::Behind(_, tenant) => tenant,
+            Self::Want(Want { tenant, .. })
+            | Self::Behind(_, tenant)
+            | Self::HasVersion(_, tenant) => tenant,
             Self::Moved(_, port)
             | Self::AskStay(_, port)
             | Self::Outranked(_, port)
@@ -54,6 +58,7 @@ impl Hints {
         let can_wait = matches!(
             hint,
             Hint::Moved(..)
+                | Hint::HasVersion(..)
                 | Hint::WhoHas(..)
                 | Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. })
         );

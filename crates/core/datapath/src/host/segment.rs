@@ -18,14 +18,14 @@ use super::{
     local::{Request, arp},
     stage::StageView,
     verdict::{AddressEvent, SideEffect, Verdict},
-    view::{Frame, HostView},
+    view::Frame,
 };
 use crate::{
     DropReason,
     fragments::Datagram,
     host::discovery::resolve,
     pipeline::View,
-    tables::{RemoteEndpoint, Sender, Service, Tenant},
+    tables::{RemoteEndpoint, Service, Tenant},
 };
 
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
@@ -166,13 +166,12 @@ pub fn is_group_address(view: &View, address: IpAddr) -> bool {
 
 /// Whether a local port may have a copy that names it.
 pub fn check_receiver(
-    host: &HostView,
     view: &View,
     header: &Header,
     (link, frame): (Ethernet, &Frame),
 ) -> Result<(), DropReason> {
     let (tenant, source) = (view.tenant, header.source.port);
-    let sender = Sender::of(tenant, source)?.port;
+    let sender = tenant.sender(source)?;
     if sender.network() != view.port.network || source == view.id {
         return Err(DropReason::NoRoute);
     }
@@ -195,14 +194,6 @@ pub fn check_receiver(
         Traffic::NotIp if is_from_secured => Err(DropReason::Unsupported),
         Traffic::FromServer { .. } if is_from_secured => Err(DropReason::RogueServer),
         Traffic::Ruled(meta, service) => {
-            if is_from_secured && host.config.has_revoked_since(header) {
-                let is_link_local =
-                    matches!(meta.key.source, IpAddr::V6(it) if it.is_unicast_link_local());
-                if !is_link_local && !tenant.ports.has_address(source, meta.key.source) {
-                    return Err(DropReason::Spoofed);
-                }
-                check_egress(tenant, sender.groups(), &meta, service)?;
-            }
             let groups = &view.groups_of(source, meta.key.source);
             let other = RemoteEndpoint { address: meta.key.source, groups };
             view.firewall().require(Direction::Ingress, other, service)

@@ -43,7 +43,7 @@ impl View<'_> {
 
     /// Replies may need no route, and must still end with the one that their connection was opened by.
     #[inline]
-    pub(super) fn check_way(&self, flow: &Flow) -> Result<(), DropReason> {
+    fn check_way(&self, flow: &Flow) -> Result<(), DropReason> {
         let has_way = flow.validated >= self.tenant.revoked()
             || match self.is_with_outside(flow) {
                 true => self.has_way_with_outside(flow),

@@ -28,7 +28,6 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 mod topology;
-pub mod unjudged;
 mod unreadable;
 mod wire;
 
@@ -43,9 +42,9 @@ pub use ports::{Holder, PortEntry, Ports, Receiver};
 pub use prefixes::Lengths;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
-pub use sender::{Lag, Sender};
+pub use sender::Lag;
 pub use tenant::{Tenant, Touched};
-pub use topology::{Topology, WayIn};
+pub use topology::Topology;
 pub use unreadable::Unreadable;
 pub use wire::{PhysicalNetwork, Wire};
 

@@ -1,33 +1,12 @@
 //! A tenant's networks and routers without its VMs, which is all that the way to the outside depends on.
 //! Of its ports it has only those that have IPv6, lend a floating IP, or may borrow one.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::IpAddr,
-};
+use std::{collections::BTreeMap, net::IpAddr};
 
-use ipnet::IpNet;
-use meshgate_model::{Balancer, Id, Object, Port, Project, Router};
-use meshgate_wire::tunnel::End;
+use meshgate_model::{Balancer, Id, Object, Port, Project};
 
-use super::{
-    Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Rules, Sender, Service, Start,
-    Tenant, prefixes::any_length,
-};
+use super::{Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Start, Tenant};
 use crate::DropReason;
-
-/// Best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WayIn {
-    /// It puts them on their subnet.
-    Plain,
-    /// It sends them elsewhere.
-    Diverted,
-    /// None of its routes leads onto their subnet or to their port, so even open TCP has lost its way.
-    Lost,
-    /// It is down, or that subnet's interface or network is.
-    Down,
-}
 
 #[derive(Debug)]
 pub struct Topology {
@@ -67,51 +46,10 @@ impl Topology {
         }
     }
 
-    /// The IPv4 routes that a router lacks as `new`: each with the VM that it has led to.
-    pub fn lost_routes(&self, id: Id, new: &Router) -> Vec<(Id, IpNet)> {
-        let kept = new
-            .routes
-            .iter()
-            .map(|it| (it.destination.network(), it.destination.prefix_len(), it.nexthop));
-        let kept = BTreeSet::from_iter(kept);
-        let old = self.tables.routers.get(&id).into_iter().flat_map(|it| it.routes());
-        let lost = old.filter(|it| !kept.contains(it));
-        lost.filter_map(|it| self.vm_at(id, it.2).zip(IpNet::new(it.0, it.1).ok())).collect()
-    }
-
-    /// The VMs from whose IPv4 routes a new interface takes addresses: each with its subnet.
-    pub fn displaced_by(&self, interface: &Port) -> Vec<(Id, IpNet)> {
-        let Some((id, router)) =
-            interface.router.and_then(|id| Some((id, self.tables.routers.get(&id)?)))
-        else {
-            return Vec::new();
-        };
-        let new = interface.fixed_ips.iter().filter(|it| {
-            self.tables.interfaces.with_address(interface.network, it.address).is_none()
-        });
-        let displaced = new.flat_map(|ip| {
-            let lengths = router.lengths.longest_first(any_length(ip.address));
-            let next_hops = lengths.flat_map(|length| router.next_hops(ip.address, length));
-            // The subnet may come later in the update.
-            let subnet = self.tables.cidr(ip.subnet).unwrap_or_default();
-            next_hops.filter_map(move |it| Some((self.vm_at(id, it)?, subnet)))
-        });
-        displaced.collect()
-    }
-
-    fn vm_at(&self, router: Id, next_hop: IpAddr) -> Option<Id> {
-        let out = self.tables.interface_towards(router, next_hop).filter(|_| next_hop.is_ipv4())?;
-        Some(self.ports().exact_owner(out.network, next_hop)?.0.id())
-    }
-
     pub fn end_update(&mut self) {
         for (id, port) in std::mem::take(&mut self.unattached) {
             self.tables.attach(id, &port);
         }
-    }
-
-    pub fn has_interface(&self, port: Id) -> bool {
-        self.tables.interfaces.has(port)
     }
 
     pub fn ports(&self) -> &Ports {
@@ -124,19 +62,15 @@ impl Topology {
         self.tables.ports.take_moved_addresses();
     }
 
-    pub fn mtu(&self, network: Id) -> Option<u16> {
-        self.tables.mtu(network)
-    }
-
     pub fn is_empty(&self) -> bool {
         !self.tables.has_layout()
     }
 
     /// Whether a port may send from a routed IPv6 address.
     pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
-        let sender = Sender::of(&self.tables, id)?;
-        let is_own = sender.at(source).is_ok()
-            && !self.tables.is_private_copy((id, sender.port.network()), source);
+        let sender = self.tables.sender(id)?;
+        let is_own = self.tables.may_have(sender, source)
+            && !self.tables.is_private_copy((id, sender.network()), source);
         if is_own { Ok(()) } else { Err(DropReason::NotOwner) }
     }
 
@@ -159,71 +93,9 @@ impl Topology {
         self.tables.public_port(address).is_some()
     }
 
-    /// The groups of that port.
-    #[inline]
-    pub fn groups_at(&self, address: IpAddr) -> &[Id] {
-        self.tables.public_port(address).map_or(&[], PortEntry::groups)
-    }
-
-    /// What a router does with the outside's packets for a private address.
-    pub fn way_in(&self, router: Id, destination: IpAddr) -> WayIn {
-        let lookup = RouteLookup { start: Start::Outside(router), destination, ttl: u8::MAX };
-        let mut last = None;
-        let path = self.tables.lookup_route(lookup, &mut |hop| last = Some(hop));
-        match path {
-            _ if last.is_some_and(|it| it.route.is_none_or(|it| it.1 != destination)) => {
-                WayIn::Diverted
-            }
-            Err(RouteError::Down) => WayIn::Down,
-            _ => WayIn::Plain,
-        }
-    }
-
-    /// The same for an address of a port on `network`. These tables may lack that port, so `is_own` knows its addresses.
-    pub fn way_to(
-        &self,
-        router: Id,
-        (port, network): (Id, Id),
-        address: IpAddr,
-        is_own: impl Fn(IpAddr) -> bool,
-    ) -> WayIn {
-        // The last question may have to index every subnet.
-        let is_lost = !self.tables.has_route_onto(Start::Outside(router), address, network, is_own)
-            && !self.tables.has_route_to(Start::Outside(router), address, port)
-            && self.tables.subnet_holding(network, address).is_some();
-        self.way_in(router, address).max(if is_lost { WayIn::Lost } else { WayIn::Plain })
-    }
-
-    /// Whether it is in a subnet that the outside does not route to the tenant.
-    #[inline]
-    pub fn is_private(&self, address: IpAddr) -> bool {
-        self.tables.private_ranges.contains(address)
-    }
-
-    /// See [`Tenant::has_trusting_middlebox`].
-    pub fn has_trusting_middlebox(
-        &self,
-        rules: &Rules,
-        ends: (IpAddr, IpAddr),
-        service: Service,
-    ) -> bool {
-        self.tables.has_trusting_middlebox(rules, ends, service)
-    }
-
-    /// Whether port security keeps a port from receiving for an address.
-    pub fn lacks(&self, port: Id, address: IpAddr) -> bool {
-        self.ports().get(port).is_some_and(|it| !self.tables.may_have(it, address))
-    }
-
     /// The port that has a routed IPv6 address, as a fixed or virtual IP.
     pub fn addressee(&self, address: IpAddr) -> Option<PortEntry<'_>> {
         Some(self.ports().exact_owner(self.tables.routed_network(address)?, address)?.0)
-    }
-
-    /// Whether a static route takes the outside's packets for a routed IPv6 address.
-    pub fn diverts(&self, destination: IpAddr) -> bool {
-        let router = self.tables.router_of_prefix(destination);
-        router.is_some_and(|it| self.way_in(it, destination) == WayIn::Diverted)
     }
 
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.
@@ -242,27 +114,8 @@ impl Topology {
         self.tables.way_to_balancer(balancer, vip).is_some()
     }
 
-    /// See [`Tenant::is_parted_from`].
-    pub fn is_parted_from(&self, balancer: &Balancer, network: Id, address: IpAddr) -> bool {
-        self.tables.is_parted_from(balancer, network, address)
-    }
-
     /// See [`Tenant::filter_of_vip`].
     pub fn filter_of(&self, balancer: &Balancer) -> Option<Id> {
         self.tables.filter_of_vip(balancer.floating.as_ref()?)
-    }
-
-    /// Whether a packet from `network` can leave by `router`, or without one by any.
-    pub fn leads_out(
-        &self,
-        network: Id,
-        router: Option<Id>,
-        destination: IpAddr,
-        is_pinned: bool,
-    ) -> bool {
-        let pinned_to = is_pinned.then_some(End::OUTSIDE.port);
-        self.tables.routed_paths(network, destination, pinned_to).any(
-            |path| matches!(path.destination, Destination::Outside { router: by, .. } if router.is_none_or(|it| it == by)),
-        )
     }
 }

@@ -174,6 +174,7 @@ fn a_stale_filter_hands_nothing_back_by_a_deleted_rule_or_route() {
         let call = it.world.packet(it.server, SERVER, Kind::Udp);
         assert!(it.outward(&call, true).is_some());
         it.world.cut(2, true);
+        it.world.cloud.is_in_grace = passes;
         it.world.edit(edit);
         assert_eq!(it.outward(&call, true).is_some(), passes);
     }
@@ -559,6 +560,7 @@ fn a_handed_back_syn_that_has_waited_for_config_displaces_no_connection() {
     });
     it.world.wait(2_000);
     it.world.cut(1, true);
+    it.world.cloud.is_in_grace = true;
     it.world.edit(|cloud| cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9"));
     let old = it.world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
     assert_eq!(it.world.send(outer, &old), None);

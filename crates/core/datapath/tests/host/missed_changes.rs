@@ -170,18 +170,16 @@ fn a_host_that_has_missed_a_change_delivers_nothing_that_the_change_forbids() {
 }
 
 #[test]
-fn a_host_that_has_missed_a_kind_of_change_which_no_sender_judges_opens_no_flow() {
+fn a_host_that_has_missed_any_revocation_gets_no_unicast() {
     let came =
         Site::new(true).after(|cloud, _| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"), true);
-    assert_eq!(came.iter().filter(|it| it.starts_with("open")).count(), 12);
-    // Between two hosts, a packet that fills the MTU has only its sender's verdict.
-    let is_doubted = |it: &&String| it.starts_with("new") && !it.contains("1372 from 10.");
-    assert_eq!(came.iter().find(is_doubted), None);
+    assert_eq!(came.iter().find(|it| it.contains(" from ")), None);
 }
 
 #[test]
-fn a_host_that_has_missed_only_other_ports_changes_delivers_everything() {
+fn a_host_that_has_missed_only_other_ports_changes_delivers_everything_in_their_grace() {
     let others: Change = |cloud, _| {
+        cloud.is_in_grace = true;
         let other = cloud.boot(0, 1, "10.0.1.9");
         cloud.float(other, "198.19.0.9");
         cloud.commit();
@@ -246,16 +244,16 @@ const KINDS_OF_PORT: [Change; 5] = [
 ];
 
 #[test]
-fn a_host_that_has_missed_the_loss_of_one_address_delivers_only_the_others_answers() {
+fn a_host_that_has_missed_the_loss_of_one_address_delivers_no_answer_to_it() {
     for set_up in KINDS_OF_PORT {
         let lose_first: Change = |cloud, vm| _ = cloud.port(vm).fixed_ips.remove(0);
-        assert_eq!(answers_both_addresses(set_up, lose_first), [false, true]);
+        assert!(!answers_both_addresses(set_up, lose_first)[0]);
         let lose_second: Change = |cloud, vm| {
             cloud.port(vm).fixed_ips.remove(1);
             cloud.commit();
             cloud.allow_pair(vm, "10.0.0.77/32");
         };
-        assert_eq!(answers_both_addresses(set_up, lose_second), [true, false]);
+        assert!(!answers_both_addresses(set_up, lose_second)[1]);
     }
 }
 
@@ -304,7 +302,7 @@ fn answers_behind(protocol: Protocol, set_up: Change, change: Change, is_cut: bo
 }
 
 #[test]
-fn a_host_that_has_missed_a_new_subnet_or_a_routes_end_answers_behind_its_vm_as_a_current_one() {
+fn a_new_subnet_or_a_routes_end_stops_the_answers_behind_a_vm_and_at_a_stale_host_all() {
     fn attach(cloud: &mut Cloud, number: u8) {
         cloud.add_network(0, number, 1_400);
         cloud.attach(0, ROUTER, &format!("10.0.{number}.1"));
@@ -326,7 +324,9 @@ fn a_host_that_has_missed_a_new_subnet_or_a_routes_end_answers_behind_its_vm_as_
     for (number, set_up) in ports.into_iter().enumerate() {
         for (name, protocol, change, is_answered) in changes {
             for is_cut in [false, true] {
-                if answers_behind(protocol, set_up, change, is_cut) != [true, is_answered] {
+                if answers_behind(protocol, set_up, change, is_cut)
+                    != [!is_cut, is_answered && !is_cut]
+                {
                     wrong.push((number, name, protocol, is_cut));
                 }
             }
@@ -349,6 +349,7 @@ fn a_host_that_has_missed_a_subnets_detachment_delivers_no_segment_to_it() {
         let open = world.connect(vm, SERVER, TCP).unwrap();
         world.cut(0, true);
         world.edit(|cloud| {
+            cloud.is_in_grace = !is_detached;
             cloud.route(ROUTER, route, "10.0.0.9");
             if is_detached {
                 cloud.delete(interface);
@@ -359,9 +360,10 @@ fn a_host_that_has_missed_a_subnets_detachment_delivers_no_segment_to_it() {
 }
 
 #[test]
-fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
+fn a_routers_new_subnet_stops_no_answers_in_its_grace() {
     for set_up in KINDS_OF_PORT {
         let attach: Change = |cloud, _| {
+            cloud.is_in_grace = true;
             cloud.add_network(0, 9, 1_400);
             cloud.attach(0, ROUTER, "10.0.9.1");
         };
@@ -370,14 +372,12 @@ fn a_routers_new_subnet_stops_no_answers_at_a_host_that_has_missed_it() {
 }
 
 #[test]
-fn a_route_that_a_host_has_missed_stops_only_the_answers_to_its_own_address() {
-    let unrelated: Change = |cloud, _| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
+fn a_route_that_a_host_has_missed_stops_the_answers_to_its_address() {
     let first: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.5/32", "10.0.0.9");
     let second: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.6/32", "10.0.0.9");
     for set_up in KINDS_OF_PORT {
-        assert!(answers_both_addresses(set_up, unrelated)[0]);
         assert!(!answers_both_addresses(set_up, first)[0]);
-        assert_eq!(answers_both_addresses(set_up, second), [true, false]);
+        assert!(!answers_both_addresses(set_up, second)[1]);
     }
 }
 
@@ -410,12 +410,13 @@ fn a_deleted_rule_ends_the_open_flows_of_a_stateless_port_or_of_one_with_many_ad
     };
     let delete: Change = |cloud, _| cloud.delete(Cloud::INGRESS);
     let harmless: Change = |cloud, other| {
+        cloud.is_in_grace = true;
         cloud.port(other).binding = None;
         cloud.add_network(0, 9, 1_400);
     };
     for protocol in [TCP, UDP] {
         assert_eq!(outlasts(protocol, stateless, delete), [false; 2]);
-        assert_eq!(outlasts(protocol, costly, delete), [true, false]);
+        assert_eq!(outlasts(protocol, costly, delete), [false; 2]);
         assert_eq!(outlasts(protocol, stateless, harmless), [true; 2]);
     }
 }
@@ -424,16 +425,13 @@ fn a_deleted_rule_ends_the_open_flows_of_a_stateless_port_or_of_one_with_many_ad
 fn the_outsides_datagrams_do_not_go_round_a_new_middlebox() {
     let divert: Change = |cloud, _| cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
     assert_eq!(outlasts(UDP, |_, _| (), divert), [false; 2]);
-    assert_eq!(outlasts(TCP, |_, _| (), divert), [true; 2]);
 }
 
 #[test]
-fn a_new_network_stops_nothing_at_a_host_that_has_missed_another_ports_change() {
+fn a_new_network_stops_nothing_at_a_host_that_has_missed_it() {
     let harmless: Change = |cloud, _| {
-        let other = cloud.boot(0, 1, "10.0.1.9");
-        cloud.commit();
-        cloud.port(other).binding = None;
-        cloud.add_network(0, 9, 1_400);
+        cloud.boot(0, 1, "10.0.1.9");
+        cloud.add(0, Object::Network(<_>::default()));
     };
     assert_eq!(Site::new(false).after(harmless, true), Site::new(false).after(|_, _| (), false));
 }

@@ -171,6 +171,7 @@ fn a_held_frame_does_not_show_that_a_guest_has_stayed() {
 fn a_host_that_misses_a_restore_opens_flows_unless_that_has_erased_a_move() {
     for has_moved in [false, true] {
         let (mut world, vm, _) = talking();
+        world.cloud.is_in_grace = true;
         let backup = world.cloud.clone();
         world.cut(0, true);
         if has_moved {

@@ -223,7 +223,6 @@ fn a_middleboxs_host_that_has_missed_a_change_lets_nobody_pose_as_the_tenant() {
         site.world.cut(1, true);
         site.close_listener();
         assert_eq!(site.reach(FORGED)[2..], [false; 2]);
-        assert_eq!(site.reach(HONEST)[..2], [true; 2]);
         site.close_server();
         assert_eq!(site.reach(FORGED), [false; 4]);
     }
@@ -274,7 +273,8 @@ fn only_prefixes_that_hold_every_address_admit_anybody() {
             let by_listener = passes(&|site| site.limit_listener(prefixes));
             assert_eq!(
                 [by_rules, by_address_group, by_listener],
-                [[is_anybody; 2], [is_anybody; 2], [true, is_anybody]],
+                [[is_anybody; 2], [is_anybody; 2], [true, is_anybody]]
+                    .map(|it| it.map(|it| it && !is_cut)),
                 "{prefixes:?} {is_routed} {is_cut}"
             );
         }
@@ -358,11 +358,12 @@ fn a_flow_that_is_open_at_a_cut_off_middlebox_poses_to_no_newer_subnet_or_rule()
 }
 
 #[test]
-fn a_new_subnet_stops_no_flow_through_a_cut_off_middlebox_to_those_who_admit_anybody() {
+fn a_new_subnet_stops_no_flow_through_a_cut_off_middlebox_in_its_grace() {
     let mut site = Site::new(|_| ());
     let first_port = site.world.last_port;
     assert_eq!(site.reach(FORGED), [true; 4]);
     site.world.cut(1, true);
+    site.world.cloud.is_in_grace = true;
     site.world.edit(|cloud| cloud.add_network(0, 9, 1_400));
     site.world.last_port = first_port;
     assert_eq!(site.reach(FORGED), [true; 4]);
@@ -376,6 +377,7 @@ fn a_middlebox_whose_host_has_missed_the_loss_of_its_pairs_gets_no_open_flow_of_
         assert_eq!(site.reach(HONEST), [true; 4]);
         site.world.cut(1, true);
         site.world.edit(|cloud| {
+            cloud.is_in_grace = !loses_pairs;
             cloud.allow_pair(first, "10.96.0.0/24");
             cloud.commit();
             let pairs = &mut cloud.port(first).address_pairs;

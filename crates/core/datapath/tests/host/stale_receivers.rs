@@ -1,4 +1,4 @@
-//! A host that is behind delivers nothing that its sender's newer config refuses, and all else.
+//! A host that is behind delivers nothing that a change below its sender's floor forbids.
 
 use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -51,6 +51,7 @@ fn a_host_that_has_missed_nothing_about_a_call_takes_it() {
         let (mut world, client) = cut_off(is_stateless);
         let other = world.vm(2, "10.0.0.7");
         assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [6; 2]);
+        world.cloud.is_in_grace = true;
         world.edit(|cloud| cloud.port(other).binding = None);
         let rule = world.edit(|cloud| cloud.add(0, Object::Rule(Rule::default())));
         world.edit(|cloud| cloud.delete(rule));
@@ -75,11 +76,11 @@ fn a_flow_that_is_open_at_a_stale_host_ends_with_its_rule() {
             .map(|(from, to)| world.connect(from, to, protocol).unwrap());
         let own = ["10.0.0.5:7", SERVER].map(|to| world.connect(stale, to, protocol).unwrap());
         world.cut(0, true);
-        for (rule, are_own_open) in [(ingress, true), (egress, false)] {
+        for rule in [ingress, egress] {
             world.edit(|cloud| cloud.delete(rule));
             for at in [0, 1, 0, 1] {
                 assert!(!world.client_speaks(&calls[at]), "{is_secured} {protocol:?} {at}");
-                assert_eq!(world.server_speaks(&own[at]), are_own_open, "{is_secured} {at}");
+                assert!(!world.server_speaks(&own[at]), "{is_secured} {at}");
             }
         }
     }
@@ -100,7 +101,7 @@ fn a_flow_that_is_open_at_a_stale_host_ends_with_its_pair() {
         world.cut(0, true);
         world.edit(|cloud| cloud.port(hop).address_pairs.truncate(1));
         for _ in 0..2 {
-            assert_eq!(open.each_ref().map(|it| world.client_speaks(it)), [true, true, false]);
+            assert_eq!(open.each_ref().map(|it| world.client_speaks(it)), [false; 3]);
         }
     }
 }
@@ -114,13 +115,13 @@ fn a_call_from_the_outside_waits_for_a_new_route_to_a_middlebox() {
             cloud.port(middlebox).port_security = false;
             cloud.route(ROUTER, "10.0.0.6/32", "10.0.0.5");
         });
-        assert!(world.works(&open));
         let call = world.packet(Party::Outside, "198.19.0.1:7", Kind::Udp);
         assert_eq!(world.send(Party::Outside, &call.with_data(vec![0; length])), None);
         assert!(world.wants.iter().any(|it| it.0 == 0));
         world.cut(0, false);
         let last = world.arrived.last().map(|it| (it.0, it.2.len()));
         assert_eq!(last, Some((middlebox.into(), 42 + length)));
+        assert!(world.works(&open));
     }
 }
 

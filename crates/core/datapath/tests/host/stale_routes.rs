@@ -51,6 +51,11 @@ fn nothing_is_delivered_or_sent_out_by_a_path_that_is_gone() {
         let open = ["10.0.0.5:7", "203.0.113.8:7", "10.0.1.5:7", "203.0.113.9:7", "10.0.3.6:7"]
             .map(|to| (to, world.connect(stale, to, protocol).unwrap()));
         behind_its_back(&mut world, |cloud| edit(cloud, interface));
+        for (to, open) in &open {
+            assert!(!world.client_speaks(open), "to {to}, without {lost}");
+            assert!(world.connect(stale, to, protocol).is_none(), "{to}, {lost}");
+        }
+        world.cut(0, false);
         for ((to, open), works) in open.iter().zip([false, false, has_others, has_others, true]) {
             assert_eq!(world.client_speaks(open), works, "to {to}, without {lost}");
             assert_eq!(world.connect(stale, to, protocol).is_some(), works, "{to}, {lost}");
@@ -72,7 +77,7 @@ fn a_router_vm_gets_nothing_by_a_deleted_route_or_pair() {
         let passing = |world: &mut World| {
             ["10.9.0.1:7", "10.0.0.200:7"].map(|to| {
                 let packet = world.packet(stale, to, Kind::Udp);
-                world.send(stale, &packet).is_some()
+                world.send(stale, &packet).is_some_and(|it| it.0 == hop.into())
             })
         };
         assert_eq!(passing(&mut world), [true, true]);
@@ -80,6 +85,8 @@ fn a_router_vm_gets_nothing_by_a_deleted_route_or_pair() {
             true => cloud.router(ROUTER).routes.clear(),
             false => cloud.port(hop).address_pairs.truncate(1),
         });
+        assert_eq!(passing(&mut world), [false; 2]);
+        world.cut(0, false);
         assert_eq!(passing(&mut world), [!loses_route, loses_route]);
     }
 }
@@ -92,6 +99,7 @@ fn an_open_tcp_connection_keeps_its_way_past_a_route_that_its_host_lacks() {
     world.vm(2, "10.0.2.9");
     let open = ["10.0.1.5:7", SERVER].map(|to| world.connect(stale, to, TCP).unwrap());
     behind_its_back(&mut world, |cloud| {
+        cloud.is_in_grace = true;
         cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
         cloud.route(ROUTER, "203.0.113.9/32", "10.0.2.9");
     });

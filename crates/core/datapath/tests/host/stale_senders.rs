@@ -18,9 +18,11 @@ fn a_stale_servers_answers_need_only_its_ingress_rule_whatever_its_client_is() {
                 .map(|group| cloud.add(0, Object::Rule(Rule { group, ..Rule::default() })))
         });
         let open = world.connect(client, "10.0.0.5:5432", protocol).unwrap();
+        world.cloud.is_in_grace = true;
         behind_its_back(&mut world, |cloud| cloud.delete(unused));
         world.wait(20_000);
         assert!(world.server_speaks(&open), "{is_secured} {protocol:?}");
+        world.cloud.is_in_grace = false;
         behind_its_back(&mut world, |cloud| cloud.delete(own));
         assert!(!world.server_speaks(&open), "{is_secured} {protocol:?}");
     }
@@ -78,6 +80,8 @@ fn nothing_leaves_for_the_outside_from_an_address_that_the_port_has_lost() {
             cloud.port(vm).fixed_ips.pop();
             cloud.port(vm).address_pairs.pop();
         });
+        assert_eq!(leaving(&mut world), [false; 5], "{kind:?}");
+        world.cut(0, false);
         assert_eq!(leaving(&mut world), [true, true, false, true, false], "{kind:?}");
     }
 }

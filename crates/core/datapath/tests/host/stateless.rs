@@ -35,6 +35,8 @@ fn receivers_and_gateways_refuse_the_replies_of_a_host_that_lacks_a_removal() {
     behind_its_back(&mut world, |cloud| {
         cloud.put(0, addresses, Object::AddressGroup(AddressGroup::default()))
     });
+    assert!(open.iter().all(|it| !world.server_speaks(it)));
+    world.cut(0, false);
     assert!(open.iter().all(|it| world.client_speaks(it) && !world.works(it)));
 }
 

@@ -217,7 +217,8 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_or_its_host() {
         generation: world.cloud.read(vm).binding.unwrap().generation,
     };
     let (source, destination) = (end(client), end(server));
-    let header = Header { tenant: client.tenant, source, destination, ..Header::default() };
+    let (tenant, version) = (client.tenant, version(&world));
+    let header = Header { tenant, version, source, destination, ..Header::default() };
     let packet = world.packet(client, "10.0.0.6:80", Kind::Udp).bytes();
     let frame = world.frame(client, &packet);
     send(&mut world, (GATEWAYS[0], 1), header, &frame);

@@ -327,7 +327,8 @@ impl Run {
         let mut outcomes = Vec::new();
         for ((leg, back), stale) in open.into_iter().zip(stale) {
             let expected = self.judge(leg).filter(|&it| it == back.sender);
-            assert_eq!(stale, [expected; 2], "from a stale host: {leg:?}");
+            // Nothing passes if one of the edits has raised the floor.
+            assert!(stale == [expected; 2] || stale == [None; 2], "from a stale host: {leg:?}");
             let ends = Vec::from_iter([leg, back].iter().filter_map(|it| self.port(it.sender)));
             // A stateless port's answer needs its own rule, and without any flow nothing knows it for an answer.
             if ends.iter().all(|it| !it.is_stateless) && ends.iter().any(|it| it.port_security) {

@@ -39,6 +39,8 @@ pub struct Follower {
     mark: u64,
     /// Each tenant's last version that may have taken a permission away.
     revoked: BTreeMap<TenantId, Version>,
+    /// See [`Floors`](super::Floors).
+    version_floors: BTreeMap<TenantId, Version>,
     cleared: ClearedEpochs,
     /// How far it had got before it lost its log.
     lost_at: Revision,
@@ -63,6 +65,7 @@ impl Follower {
     /// Whether a batch changes anything that must outlive the process.
     pub fn must_log(&self, batch: &Batch) -> bool {
         !batch.updates.is_empty()
+            || !batch.floors.is_empty()
             || (batch.current && !self.is_current())
             || self.cleared_after(batch) != self.cleared
     }
@@ -84,7 +87,17 @@ impl Follower {
         self.revoked.iter().map(|(tenant, version)| (*tenant, *version)).collect()
     }
 
-    /// Those that the datapath must be told of after `batch`. Ask before [`advance`](Self::advance).
+    /// Each tenant held, with its [floor](super::Floors).
+    pub fn version_floors(&self) -> Vec<(TenantId, Version)> {
+        self.version_floors.iter().map(|(tenant, version)| (*tenant, *version)).collect()
+    }
+
+    /// That of one tenant, or zero.
+    pub fn version_floor(&self, tenant: TenantId) -> Version {
+        self.version_floors.get(&tenant).copied().unwrap_or_default()
+    }
+
+    /// The revocations that the datapath must be told of after `batch`. Ask before [`advance`](Self::advance).
     pub fn new_revocations(&self, batch: &Batch) -> Vec<(TenantId, Version)> {
         let is_news = |(update, revoked): &(&Update, Version)| match update.kind {
             UpdateKind::Delta(_) => self.revoked.get(&update.tenant) != Some(revoked),
@@ -186,6 +199,7 @@ impl Follower {
         for (update, revoked) in revoked_in(batch) {
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
+                self.version_floors.remove(&update.tenant);
                 self.held.remove(&update.tenant);
                 self.outdated.remove(&update.tenant);
                 self.objects.forget(update.tenant);
@@ -193,7 +207,10 @@ impl Follower {
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
-                self.revoked.insert(update.tenant, self.narrow(update, revoked));
+                let revoked = self.narrow(update, revoked);
+                self.revoked.insert(update.tenant, revoked);
+                // This stands only in a log of release 0.4.0, which has no floors.
+                self.version_floors.insert(update.tenant, revoked);
                 if batch.format < Formats::SUPPORTED.newest {
                     self.outdated.insert(update.tenant);
                 }
@@ -207,6 +224,8 @@ impl Follower {
                 }
             }
         }
+        let held = batch.floors.iter().filter(|(tenant, _)| self.held.contains_key(tenant));
+        self.version_floors.extend(held.copied());
     }
 
     /// A relay takes the version at its start for the last that `revoked` anything. An agent that held

@@ -55,6 +55,15 @@ pub enum Message {
     /// To the sender of a packet: its port is no longer here, as of the version in this message's header.
     #[schema(5)]
     Behind,
+    /// To the sender of a packet: its version is below this agent's floor.
+    #[schema(84)]
+    BelowFloor,
+    /// To the sender of a packet that has needed its whole version: this host has the one in this message's header.
+    #[schema(85)]
+    HasVersion,
+    /// The answer, if that is older than the sender's and yet not below its floor. The packets that wait may pass.
+    #[schema(86)]
+    HasEnough,
     /// To anyone: the guest has completed the prepared move of this generation, although the store has
     /// yet to record that. A receiver takes the new host from its own config, never from the message.
     #[schema(6)]

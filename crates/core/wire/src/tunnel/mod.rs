@@ -21,7 +21,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `marks` | what the header's marks mean in each direction |
-//! | `objection` | what a sender's config has against a packet |
+//! | `objection` | which version a packet needs at its receiver |
 //! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
@@ -69,7 +69,7 @@ pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use names::Names;
-pub use objection::{Advice, Objection, PrivateEnd};
+pub use objection::{Advice, Objection};
 pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
@@ -271,7 +271,7 @@ impl Header {
 
     #[inline]
     fn objection_as_marks(&self) -> Option<u8> {
-        self.objection.filter(|_| self.marks == Marks::None)?.to_marks(self.source)
+        self.objection.filter(|_| self.marks == Marks::None)?.to_marks()
     }
 
     #[inline]

@@ -1,60 +1,52 @@
-//! A sender's word that its own config would not let a packet in at its port. A receiver with older config obeys it.
+//! A sender's word that a packet needs a certain version of its tenant. A receiver with older config holds it.
 //!
-//! The header is full. So it takes the place of the marks if the packet has none, and else follows the
-//! IP packet as a *trailer* of two bytes.
-//! A gateway puts it in the place of the MACs, unless those name a balancer's member.
+//! The header is full. So it takes the place of the marks if it can, and else follows the IP packet as a *trailer*
+//! of two bytes. A gateway puts it in the place of the MACs, unless those name a balancer's member.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use meshgate_model::{Mac, Version};
 
-use super::{BetweenHosts, End, Header, Kind, Marks};
+use super::{End, Header, Kind};
 use crate::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, Transport};
 
-/// What the sender has against a packet.
+/// Which receivers the sender objects to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Objection {
-    /// No rule admits it. It may still be an answer.
-    AsCall,
-    /// No rule admits it, or the call that it would answer.
+    /// All that lack the header's version.
     Wholly,
-    /// The sender cannot tell. A change that it cannot judge came so many versions before the header's.
-    Unsure(u16),
+    /// Those that lack the one which is so far before it.
+    Floor(u16),
 }
 
-const AS_CALL: u16 = u16::MAX;
+/// Release 0.4.0 also sends the next number, which means no more than this one.
 const WHOLLY: u16 = u16::MAX - 1;
 
 impl Objection {
     /// The length of a trailer.
     pub const TRAILER_BYTES: usize = 2;
 
-    /// Of a change in version `since`.
-    pub fn unsure(version: Version, since: Version) -> Self {
-        Self::Unsure(Self::distance(version, since))
+    /// A distance that is too long makes the floor look higher, which is safe.
+    pub fn distance(version: Version, floor: Version) -> u16 {
+        version.0.saturating_sub(floor.0).min((WHOLLY - 1).into()) as u16
     }
 
-    /// A distance that is too long makes the change look later, which is safe.
-    pub fn distance(version: Version, since: Version) -> u16 {
-        version.0.saturating_sub(since.0).min((WHOLLY - 1).into()) as u16
+    /// The version that the receiver of that header needs.
+    #[inline]
+    pub fn needs(self, header: &Header) -> Version {
+        Version(header.version.0.saturating_sub(self.to_distance().into()))
+    }
+
+    fn to_distance(self) -> u16 {
+        if let Self::Floor(distance) = self { distance } else { 0 }
     }
 
     /// Reads a trailer.
     pub fn from_trailer(bytes: [u8; Self::TRAILER_BYTES]) -> Self {
         match u16::from_be_bytes(bytes) {
-            AS_CALL => Self::AsCall,
-            WHOLLY => Self::Wholly,
-            distance => Self::Unsure(distance),
+            WHOLLY.. => Self::Wholly,
+            distance => Self::Floor(distance),
         }
-    }
-
-    fn to_trailer(self) -> [u8; Self::TRAILER_BYTES] {
-        let number = match self {
-            Self::AsCall => AS_CALL,
-            Self::Wholly => WHOLLY,
-            Self::Unsure(distance) => distance,
-        };
-        number.to_be_bytes()
     }
 
     #[cold]
@@ -66,76 +58,56 @@ impl Objection {
         let bytes = frame.get(ETHERNET_BYTES..)?;
         let packet = Ip::parse_bare(bytes).ok().filter(|it| it.bytes().len() == bytes.len())?;
         let is_data = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.payload_len > 0 && !tcp.flags.is_opening());
-        (!is_data || header.objects_to_data()).then(|| self.to_trailer())
+        let number = if let Self::Floor(distance) = self { distance } else { WHOLLY };
+        (!is_data || header.objects_to_data()).then(|| number.to_be_bytes())
     }
 
     #[inline]
-    pub(super) fn to_marks(self, source: End) -> Option<u8> {
-        match self {
-            Self::AsCall => Some(6),
-            Self::Wholly => Some(7),
-            Self::Unsure(distance) => (distance == 0 && source == End::OUTSIDE).then_some(4),
-        }
+    pub(super) fn to_marks(self) -> Option<u8> {
+        (self == Self::Wholly).then_some(7)
     }
 
+    /// Only release 0.4.0 sends 6 and 4.
     #[inline]
     pub(super) fn from_marks(bits: u8, kind: Kind, source: End) -> Option<Self> {
-        let mut all = [Self::AsCall, Self::Wholly, Self::Unsure(0)].into_iter();
-        all.find(|it| kind == Kind::Data && it.to_marks(source) == Some(bits))
+        let is_one = bits >= 6 || bits == 4 && source == End::OUTSIDE;
+        (kind == Kind::Data && is_one).then_some(Self::Wholly)
     }
 }
 
 impl Header {
-    /// Whether its objection needs a trailer even on TCP's data, which then travels in no burst.
-    /// What may well be an allowed answer gets none, since the underlay would split each segment.
+    /// Whether its objection may need a trailer even on TCP's data, which then travels in no burst.
     #[inline]
     pub fn objects_to_data(&self) -> bool {
-        match self.objection {
-            Some(Objection::Wholly) => true,
-            Some(Objection::AsCall) => self.marks == Marks::BetweenHosts(BetweenHosts::Translated),
-            Some(Objection::Unsure(_)) | None => false,
-        }
+        self.objection == Some(Objection::Wholly)
     }
 }
 
 /// What a gateway's config says of a packet from the outside.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Advice {
-    /// What it has against it.
-    pub objection: Option<Objection>,
-    /// Where NAT leads it, if the gateway knows that.
-    pub private: Option<PrivateEnd>,
-    /// As [`Objection::Unsure`], of a change that may have ended even an open flow.
-    pub doubt: Option<u16>,
-}
-
-/// What a gateway knows of a translated packet's destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PrivateEnd {
-    /// The port is zero unless it is forwarded.
-    Only(SocketAddrV4),
-    /// By source NAT it may be for any of the port's addresses. The port still has this one, and for any other
-    /// its host needs the version that is so far before the header's.
-    Likely(Ipv4Addr, u16),
+    /// How far before the header's version the floor is.
+    pub floor: Option<u16>,
+    /// Where a floating IP or a forward leads it. The port is zero unless it is forwarded.
+    pub private: Option<SocketAddrV4>,
 }
 
 /// The first byte of the destination MAC, which no member's name has.
 const ADVICE: u8 = 0xfc;
+const HAS_FLOOR: u8 = 2;
+
+/// Only release 0.4.0 sets these. Each comes with a further distance, and the second has no private end.
+const HAS_OBJECTION: u8 = 1;
+const IS_SOURCE_NAT: u8 = 4;
 
 impl Advice {
     /// The header of a frame that carries it. The VM's host knows the real MACs, and fills them in.
     #[inline]
     pub fn to_link(self, ether_type: EtherType) -> Ethernet {
-        let (kind, address, number) = match self.private {
-            None => (0, Ipv4Addr::UNSPECIFIED, 0),
-            Some(PrivateEnd::Only(it)) => (0, *it.ip(), it.port()),
-            Some(PrivateEnd::Likely(address, distance)) => (4, address, distance),
-        };
-        let ([high, low], [a, b, c, d]) = (number.to_be_bytes(), address.octets());
-        let [x, y] = self.objection.map(Objection::to_trailer).unwrap_or_default();
-        let [v, w] = self.doubt.unwrap_or_default().to_be_bytes();
-        let flags = u8::from(self.objection.is_some()) | u8::from(self.doubt.is_some()) << 1 | kind;
-        let destination = Mac([ADVICE, flags, v, w, x, y]);
+        let private = self.private.unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+        let ([high, low], [a, b, c, d]) = (private.port().to_be_bytes(), private.ip().octets());
+        let [v, w] = self.floor.unwrap_or_default().to_be_bytes();
+        let destination = Mac([ADVICE, self.floor.map_or(0, |_| HAS_FLOOR), v, w, 0, 0]);
         Ethernet { destination, source: Mac([high, low, a, b, c, d]), ether_type }
     }
 
@@ -147,15 +119,48 @@ impl Advice {
         else {
             return Self::default();
         };
-        let (address, number) = (Ipv4Addr::from(address), u16::from_be_bytes([high, low]));
+        let private = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));
+        let distances = [
+            (HAS_FLOOR, u16::from_be_bytes([v, w])),
+            (HAS_OBJECTION, Objection::from_trailer([x, y]).to_distance()),
+            (IS_SOURCE_NAT, private.port()),
+        ];
         Self {
-            doubt: (flags & 2 != 0).then(|| u16::from_be_bytes([v, w])),
-            objection: (flags & 1 != 0).then(|| Objection::from_trailer([x, y])),
-            private: match flags & 4 {
-                0 if address.is_unspecified() => None,
-                0 => Some(PrivateEnd::Only(SocketAddrV4::new(address, number))),
-                _ => Some(PrivateEnd::Likely(address, number)),
-            },
+            floor: distances.into_iter().filter(|it| flags & it.0 != 0).map(|it| it.1).min(),
+            private: Some(private)
+                .filter(|it| flags & IS_SOURCE_NAT == 0 && !it.ip().is_unspecified()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_that_the_last_release_objects_to_needs_the_version_that_it_names() {
+        for (bytes, floor) in [
+            ([0, 0, 0, 0, 0, 0, 0], None),
+            ([2, 0, 9, 0, 0, 0, 0], Some(9)),
+            ([1, 0, 0, 0xff, 0xff, 0, 0], Some(0)),
+            ([3, 0, 9, 0, 7, 0, 0], Some(7)),
+            ([6, 0, 9, 0, 0, 0, 5], Some(5)),
+        ] {
+            let [flags, v, w, x, y, high, low] = bytes;
+            let (destination, source) = ([ADVICE, flags, v, w, x, y], [high, low, 10, 0, 0, 1]);
+            let link = Ethernet {
+                destination: Mac(destination),
+                source: Mac(source),
+                ether_type: EtherType::IPV4,
+            };
+            assert_eq!(Advice::of(link).floor, floor, "{bytes:?}");
+        }
+        assert_eq!(Objection::from_trailer([0xff, 0xff]), Objection::Wholly);
+        for bits in [4, 6, 7] {
+            assert_eq!(
+                Objection::from_marks(bits, Kind::Data, End::OUTSIDE),
+                Some(Objection::Wholly)
+            );
         }
     }
 }

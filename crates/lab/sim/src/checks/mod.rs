@@ -19,6 +19,7 @@ pub mod audit;
 pub mod balancers;
 pub mod connections;
 pub mod deadline;
+pub mod grace;
 pub mod isolation;
 pub mod limits;
 pub mod nonces;

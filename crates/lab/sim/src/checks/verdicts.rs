@@ -24,6 +24,8 @@ pub struct End {
     pub vm: ObjectRef,
     pub host: usize,
     pub version: Version,
+    /// The part of that whose [grace](super::grace) was over.
+    pub binding: Version,
 }
 
 #[derive(Default)]
@@ -57,13 +59,13 @@ impl Verdicts {
 
     pub fn arrived(
         &mut self,
-        (arrival, host, relation): (&Arrival, usize, Relation),
+        (arrival, (host, binding), relation): (&Arrival, (usize, Version), Relation),
         cloud: (&History, &Order),
         coverage: &mut Coverage,
     ) -> Verdict {
         let Arrival { party, packet, version, sent, connection, .. } = *arrival;
         let sender = self.senders.get(&packet.mark).copied();
-        let receiver = party.map(|vm| End { vm, host, version });
+        let receiver = party.map(|vm| End { vm, host, version, binding });
         let (client, server) = match sent.side {
             Side::Client => (sender, receiver),
             // Another connection's flow has let it in.
@@ -106,13 +108,13 @@ impl Verdicts {
             denied(server)
         );
 
-        // Within a tenant, what one end has lost binds as soon as the other end knows.
+        // Within a tenant, what one end has lost binds once the other end has known it for the grace.
         if let Some((client, server)) = client.zip(server)
             && connection.is_private()
             && sent.side == Side::Client
         {
-            let version = client.version.max(server.version);
-            let [client, server] = [client, server].map(|it| Some(End { version, ..it }));
+            let [client, server] = [(client, server), (server, client)]
+                .map(|(it, other)| Some(End { version: it.version.max(other.binding), ..it }));
             require!(allows(client, cloud, may_call), "stale-sender", "{}", denied(client));
             require!(allows(server, cloud, may_answer), "stale-receiver", "{}", denied(server));
         }
@@ -135,7 +137,7 @@ fn allows(
     (history, order): (&History, &Order),
     is_allowed: impl Fn(&State, ObjectRef) -> bool,
 ) -> bool {
-    let Some(End { vm, host, version }) = end else { return true };
+    let Some(End { vm, host, version, .. }) = end else { return true };
     let was_elsewhere = |later: Version| {
         let ports = history.since(vm.tenant, Version::ZERO).iter().filter_map(|it| it.port(vm.id));
         let bindings = ports.flat_map(|it| it.binding.into_iter().chain(it.prepared));

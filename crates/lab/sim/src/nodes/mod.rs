@@ -139,6 +139,8 @@ pub enum Observation {
     Started,
     Ready,
     Applied(AppliedFrame),
+    /// An agent has put a batch into use, and whether its relay was in touch with the store.
+    Served(bool),
     /// Whether an agent uses its config now, and whether it is a gateway that forwards.
     Service {
         is_current: bool,

@@ -17,6 +17,7 @@ use crate::{
         balancers::{self, Choice, Choices, is_balanced},
         connections::{Connections, Relation, reopens},
         deadline,
+        grace::Grace,
         isolation::{self, Isolation},
         limits,
         nonces::Nonces,
@@ -40,6 +41,8 @@ pub struct Checks {
     rests: Rests,
     connections: Connections,
     verdicts: Verdicts,
+    /// By agent.
+    graces: Vec<Grace>,
     pub trips: Trips,
     pub segments: Segments,
     pub choices: Choices,
@@ -68,6 +71,7 @@ impl Checks {
             rests: Rests::default(),
             connections: Connections::default(),
             verdicts: Verdicts::default(),
+            graces: vec![Grace::default(); fleet.agents().len()],
             trips: Trips::default(),
             segments: Segments::default(),
             choices: Choices::default(),
@@ -114,10 +118,16 @@ impl World {
                 checks.isolation.serves(agent, false, (&self.history, &checks.order))?;
             }
             (Node::Agent(agent), Observation::Ready) => {
+                checks.graces[agent]
+                    .restarted(checks.is_disk_intact && checks.order.versions(agent).count() > 0);
                 checks.order.ready(agent, checks.is_disk_intact, &self.history)?;
             }
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
+            }
+            (Node::Agent(agent), Observation::Served(is_fresh)) => {
+                let versions = checks.order.versions(agent).collect();
+                checks.graces[agent].served((versions, is_fresh), self.io.now);
             }
             (Node::Agent(agent), Observation::Service { is_serving, .. }) => {
                 checks.isolation.serves(agent, is_serving, (&self.history, &checks.order))?;
@@ -184,7 +194,8 @@ impl World {
         let vm =
             [connection.client, connection.callee.and_then(|it| it.party)][sent.side as usize]?;
         let version = self.checks.order.held(host, vm.tenant)?;
-        self.checks.verdicts.left((mark, sent), End { vm, host, version });
+        let binding = self.checks.graces[host].binding(vm.tenant);
+        self.checks.verdicts.left((mark, sent), End { vm, host, version, binding });
         Some(())
     }
 
@@ -286,7 +297,12 @@ impl World {
             checks.rests.arrived(party, (packet.mark, sent, connection))?;
             let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
             let cloud = (&self.history, &checks.order);
-            checks.verdicts.arrived((&arrival, agent, relation), cloud, &mut self.coverage)?;
+            let binding = party.map_or(Version::ZERO, |vm| checks.graces[agent].binding(vm.tenant));
+            checks.verdicts.arrived(
+                (&arrival, (agent, binding), relation),
+                cloud,
+                &mut self.coverage,
+            )?;
             relation == Relation::Expected
         };
         self.coverage.count("packet delivered");

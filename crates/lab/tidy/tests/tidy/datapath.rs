@@ -7,7 +7,7 @@ use crate::tree::{files, root};
 /// From the bottom up. A module imports only from the rows before its own.
 const DATAPATH: &[&str] = &[
     "time drops memory",
-    "timeouts counters slab fragments pending services overload",
+    "timeouts counters slab floor fragments pending services overload",
     "tables",
     "conntrack",
     "pipeline",
@@ -22,7 +22,7 @@ const HOST: &[&str] = &[
     "sink view commit apply review",
     "output discovery broadcast trunks firewall_log",
     "burst verdict source_guard",
-    "context addresses bridge metering neighbours qos renewal",
+    "context floor addresses bridge metering neighbours qos renewal",
     "local sightings",
     "balancer",
     "cuts stage",

@@ -7,7 +7,7 @@ mod search;
 
 use std::{net::IpAddr, time::Duration};
 
-use meshgate_model::{Balancer, Direction, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Balancer, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport, protocol},
     peer::{Health, Message, link_to},
@@ -26,10 +26,7 @@ use super::{
 use crate::{
     Counter, DropReason,
     pending::Waiting,
-    tables::{
-        self, RemoteEndpoint, WayIn,
-        balancers::{ASK_GAP, PoolTable, Service},
-    },
+    tables::balancers::{ASK_GAP, PoolTable, Service},
     time::{Millis, Time},
     timeouts::CLAIM_WAIT,
 };
@@ -327,7 +324,7 @@ impl Gateway {
         let front = self.config.balancer_at(packet.source());
         // Any other packet from a diverted balancer's address is its middlebox's.
         let is_direct = member.is_some() && flow_of(packet).protocol == protocol::TCP;
-        let Front { claim: (claim, owner), balancer, is_diverted } = front
+        let Front { claim: (claim, owner), balancer, .. } = front
             .filter(|it| it.balancer.tenant == header.tenant && (is_direct || !it.is_diverted))?;
         let (port, request) =
             (ObjectRef { id: header.source.port, ..owner }, flow_of(packet).reversed());
@@ -341,47 +338,8 @@ impl Gateway {
                 return Err(DropReason::Spoofed);
             }
             let service = balancers.service(balancer.id, &request)?;
-            let owner = ObjectRef { id: service.balancer.port, ..owner };
             let member = member.and_then(|id| service.member(id)).filter(|it| it.1 == port.id);
-            let (member, _) = member.ok_or(DropReason::NotOwner)?;
-            // The member's network, way and rules, for a host that lacks a change which took a permission away.
-            let Some(policy) = self.config.policy_for_stale(port, owner.id, header.version) else {
-                return Ok(());
-            };
-            policy.topology.mtu(policy.network).ok_or(DropReason::AdminDown)?;
-            // Only an IPv6 VIP with a way has a front.
-            let via = service.balancer.floating.filter(|it| it.public == request.destination);
-            let worst = if is_diverted { WayIn::Diverted } else { WayIn::Plain };
-            if via.is_some_and(|it| policy.topology.way_in(it.router, it.private) > worst) {
-                return Err(DropReason::NoRoute);
-            }
-            let remote = match service.balancer.keeps_source {
-                true => RemoteEndpoint { address: request.source, groups: &[] },
-                false => RemoteEndpoint {
-                    address: service
-                        .balancer
-                        .vip_like(request.source)
-                        .ok_or(DropReason::NoListener)?,
-                    groups: self.config.groups(owner),
-                },
-            };
-            if let Some(groups) = policy.groups.filter(|_| policy.is_stateless) {
-                // Only the member's host knows the VIP's port, so the first stands for all.
-                let called = if service.balancer.keeps_source {
-                    request.source_port
-                } else {
-                    crate::pipeline::BALANCER_PORTS.start
-                };
-                let called = tables::Service::new(request.protocol, called);
-                if !policy.rules.allow(groups, Direction::Egress, remote, called) {
-                    return Err(DropReason::EgressDenied);
-                }
-            }
-            let called = tables::Service::new(request.protocol, member.protocol_port);
-            let is_allowed = policy.groups.is_none_or(|groups| {
-                policy.rules.allow(groups, Direction::Ingress, remote, called)
-            });
-            if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+            member.map(drop).ok_or(DropReason::NotOwner)
         };
         Some(check().map(|()| (claim, owner)))
     }

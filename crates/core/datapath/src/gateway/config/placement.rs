@@ -19,7 +19,6 @@ impl Config {
             self.configured.entry(at).or_insert(port.binding);
             self.provisional.note(at, now);
             (port.binding, port.learned_at) = (Some(binding), version);
-            port.host_version = version;
         }
     }
 
@@ -31,7 +30,7 @@ impl Config {
         let learned = port.binding.map(|it| (it.host.id, it.generation));
         let is_learned = |it: &Binding| Some((it.host.id, it.generation)) == learned;
         port.binding = port.pending().filter(is_learned).or(configured);
-        (port.learned_at, port.host_version) = (Version::ZERO, Version::ZERO);
+        port.learned_at = Version::ZERO;
         learned.is_some() && !port.binding.as_ref().is_some_and(is_learned)
     }
 
@@ -59,7 +58,7 @@ impl Config {
             && port.pending().is_some_and(|to| to.generation == generation)
             && port.binding.is_some_and(|known| known.generation < generation)
         {
-            (port.binding, port.host_version) = (port.pending(), Version::ZERO);
+            port.binding = port.pending();
         }
     }
 

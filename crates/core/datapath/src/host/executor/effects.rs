@@ -102,6 +102,10 @@ impl Executor {
                     self.emit(&Target::Wire(wire, port), &frame, sink);
                 }
             }
+            SideEffect::Cleared(tenant, by) => {
+                self.config.cleared = Some((tenant, by, self.now));
+                self.queues.retry_tenant(tenant);
+            }
             SideEffect::CheckGateway => self.check_gateway(sink),
             SideEffect::Balancer(event) => self.with_balancer(sink, |it, cx| it.handle(event, cx)),
             SideEffect::RefusedByLimit(listener) => {

@@ -136,6 +136,8 @@ pub enum SideEffect {
     Address(ObjectRef, AddressEvent),
     /// Copies this frame, unless it has been decided before and has waited since.
     ReplicateOnce(Replication, Vec<u8>),
+    /// That agent has said that this host is not below its floor of the tenant.
+    Cleared(TenantId, meshgate_model::HostId),
     /// Probes the gateway in use, unless that is under way.
     CheckGateway,
     Balancer(BalancerEvent),

@@ -16,7 +16,7 @@ use crate::{
         conntrack::{self, Packet},
         established, stateless,
     },
-    tables::{Sender, balancers::Service},
+    tables::balancers::Service,
     timeouts::CLAIM_WAIT,
 };
 
@@ -116,14 +116,8 @@ fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejectio
 }
 
 impl<'a> View<'a> {
-    /// Decides on a member's reply, which the host of the port `source` has translated. If that host `is_stale`,
-    /// it lacks a change that took a permission away.
-    pub fn reply_of_member(
-        &self,
-        source: Id,
-        meta: &PacketMeta,
-        is_stale: bool,
-    ) -> Result<Plan<'a>, Rejection> {
+    /// Decides on a member's reply, which the host of the port `source` has translated.
+    pub fn reply_of_member(&self, source: Id, meta: &PacketMeta) -> Result<Plan<'a>, Rejection> {
         let packet = packet_of(self, Side::Peer, meta)?;
         let key = &packet.key.reversed();
         let closed =
@@ -133,12 +127,7 @@ impl<'a> View<'a> {
         let (service, member) = member::named(self, found.flow.peer, key)?;
         let port =
             self.tenant.ports.get(source).filter(|it| member.port == Some(source) && it.is_up());
-        let port = port.ok_or(DropReason::FlowCut)?;
-        if is_stale {
-            Sender::of(self.tenant, source)?.at(member.address)?;
-            member::check_rules(self, (service, member, port), (self.id, key))?;
-            member::check_reply(self, (service.balancer, port), (self.id, key))?;
-        }
+        port.ok_or(DropReason::FlowCut)?;
         stateless::check(self, (Side::Peer, service.balancer.port), meta, &CtState::Untracked)?;
         to_vm(
             self,

@@ -20,7 +20,7 @@ use crate::{
         established, route, stateless,
     },
     tables::{
-        self, Destination, PortEntry, RemoteEndpoint, RoutePath, Sender, Start, balancers::Service,
+        self, Destination, PortEntry, RemoteEndpoint, RoutePath, Start, balancers::Service,
         unspecified,
     },
 };
@@ -39,18 +39,14 @@ const OUTSIDE: Id = Peer::OUTSIDE.id;
 
 impl<'a> View<'a> {
     /// Decides on a client's packet for a member on this port. It comes from the port `source`, which may stand
-    /// for the outside. If that port's host `is_stale`, it lacks a change that took a permission away.
+    /// for the outside.
     pub fn request_for_member(
         &self,
         (source, member): (Id, Id),
         meta: &PacketMeta,
-        is_stale: bool,
     ) -> Result<Plan<'a>, Rejection> {
         let packet = packet_of(self, Side::Peer, meta)?;
         let (service, member) = named(self, member, &packet.key)?;
-        if is_stale && source != OUTSIDE {
-            check_client(self, service.balancer, (source, &packet.key))?;
-        }
         let on_tuple = self.balanced_flow(&packet.key, packet.transport);
         let own = on_tuple.filter(|it| it.flow.peer == source && serves(member, &it.flow));
         let own = own.filter(|it| {
@@ -365,7 +361,7 @@ fn sees_client(view: &View, balancer: &Balancer, port: Id, (client, key): (Id, &
 }
 
 /// The ingress rules of a member's port, for a client's port and tuple.
-pub fn check_rules(
+fn check_rules(
     view: &View,
     (service, member, port): (Service, &Member, PortEntry),
     (client, key): (Id, &FlowKey),
@@ -379,25 +375,6 @@ pub fn check_rules(
         tables::Service::new(key.protocol, member.protocol_port),
     );
     Firewall::of(view.tenant, port).require(Direction::Ingress, remote, called)
-}
-
-/// The egress rules of a stateless member's port. Only its own host knows the VIP's port, so the first stands for all.
-pub fn check_reply(
-    view: &View,
-    (balancer, port): (&Balancer, PortEntry),
-    (client, key): (Id, &FlowKey),
-) -> Result<(), DropReason> {
-    let (peer, address, called) = match sees_client(view, balancer, port.id(), (client, key)) {
-        true => (client, key.source, key.source_port),
-        false => (balancer.port, vip_for(balancer, key)?, SOURCE_PORTS.start),
-    };
-    let remote =
-        RemoteEndpoint { address, groups: &view.tenant.groups_of(port.id(), peer, address) };
-    let called = tables::Service::new(key.protocol, called);
-    match port.is_stateless() {
-        true => Firewall::of(view.tenant, port).require(Direction::Egress, remote, called),
-        false => Ok(()),
-    }
 }
 
 /// The VIP that a connection goes through, whichever address its client has called.
@@ -418,19 +395,6 @@ pub fn check_route(
         || routers
             .any(|it| view.tenant.leads_to_vip(Start::Network(network, it.mac), balancer, vip));
     if has_way { Ok(()) } else { Err(DropReason::NoRoute) }
-}
-
-/// What the client's own host would check, if it were current.
-fn check_client(
-    view: &View,
-    balancer: &Balancer,
-    (client, key): (Id, &FlowKey),
-) -> Result<(), DropReason> {
-    let sender = Sender::of(view.tenant, client)?;
-    check_route(view, sender.port.network(), balancer, key.destination)?;
-    let remote = RemoteEndpoint { address: key.destination, groups: groups_of(view, balancer) };
-    let called = tables::Service::new(key.protocol, key.destination_port);
-    sender.at(key.source)?.require(Direction::Egress, remote, called)
 }
 
 /// Whether the datagrams of a client on the outside now come by another middlebox than their `old` flow's, or by none.

@@ -75,14 +75,6 @@ pub fn permits(view: &View, flow: &Flow) -> Option<Result<(), DropReason>> {
     Some(named.and_then(|(service, _)| client::check(view, service, flow)))
 }
 
-/// Whether the rules or the routers of a member's `port` refuse a client's flow.
-pub fn member_refuses(view: &View, port: PortEntry, flow: &Flow) -> bool {
-    member::named(view, flow.peer, &flow.original).is_ok_and(|(service, member)| {
-        member::check_rules(view, (service, member, port), (view.id, &flow.original)).is_err()
-            || view.tenant.is_parted_from(service.balancer, port.network(), member.address)
-    })
-}
-
 /// Refuses a packet straight from another port, if the VM could not tell it from a balancer's connection.
 #[inline]
 pub fn check_direct(view: &View, meta: &PacketMeta) -> Result<(), DropReason> {

@@ -309,7 +309,7 @@ fn what_a_tenant_forbids_ends_open_connections_while_either_end_is_current() {
             site.world.gateways.iter_mut().for_each(|it| it.is_cut = !is_member_stale);
             change(&mut site);
             let revoked = [(TenantId(1), site.world.cloud.tenants[&TenantId(1)].0)];
-            site.world.gateways.iter_mut().for_each(|it| it.gateway.learn_revocations(&revoked));
+            site.world.gateways.iter_mut().for_each(|it| it.gateway.raise_floors(&revoked));
             for connection in &open {
                 let is_cut = !site.world.server_speaks(connection)
                     && (is_member_stale || site.world.is_dead(connection));
@@ -325,7 +325,7 @@ fn a_stale_client_is_held_to_its_present_egress_rules() {
     site.world.cut(HOSTS - 1, true);
     site.world.edit(|cloud| cloud.delete(Cloud::EGRESS));
     assert!(site.world.connect(site.client, VIP, TCP).is_none());
-    assert_eq!(site.world.drops(DropReason::EgressDenied), 1);
+    assert_eq!(site.world.drops(DropReason::BelowFloor), 1);
 }
 
 #[test]

@@ -381,6 +381,7 @@ fn a_member_on_a_cut_off_host_serves_until_its_own_rule_goes() {
     let mut it = Monitored::new(2, []);
     let other = it.site.world.vm(1, "10.0.1.9");
     it.site.world.cut(0, true);
+    it.site.world.cloud.is_in_grace = true;
     it.site.world.edit(|cloud| cloud.port(other).binding = None);
     it.wait(5_000);
     let Site { world, client, .. } = &mut it.site;
@@ -389,6 +390,7 @@ fn a_member_on_a_cut_off_host_serves_until_its_own_rule_goes() {
             .map(|(from, to)| (0..20).filter(|_| world.connect(from, to, TCP).is_some()).count())
     };
     assert_eq!(opened(world), [20; 2]);
+    world.cloud.is_in_grace = false;
     world.edit(|cloud| cloud.delete(Cloud::INGRESS));
     assert_eq!(opened(world), [0; 2]);
 }

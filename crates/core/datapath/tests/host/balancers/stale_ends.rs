@@ -41,9 +41,10 @@ fn renumber_client(site: &mut Site) {
     site.world.edit(|cloud| cloud.port(client).fixed_ips[0].address = ip("10.0.2.6").into());
 }
 
-/// It takes a permission away, but none of these connections'.
+/// It takes a permission away, but none of these connections', and its grace is not over.
 fn set_other_port_down(site: &mut Site) {
     let other = site.members[0].1;
+    site.world.cloud.is_in_grace = true;
     site.world.edit(|cloud| cloud.port(other).up = false);
 }
 
@@ -91,8 +92,6 @@ fn a_stale_member_sends_the_outside_nothing_once_its_network_or_the_way_to_its_v
         let open = [TCP, UDP].map(|it| site.world.connect(Party::Outside, PUBLIC, it).unwrap());
         site.world.cut(MEMBERS_HOST, true);
         change(&mut site);
-        let revoked = site.world.cloud.revocations();
-        site.world.gateways.iter_mut().for_each(|it| it.gateway.learn_revocations(&revoked));
         assert_eq!(streams(&mut site, &open), [case == 0; 2], "{case}");
     }
 }

@@ -323,6 +323,10 @@ impl Inspect for HostShell {
         self.id().is_none().then_some("waiting for a relay to say that this host is enrolled")
     }
 
+    fn raise_floors(&mut self, floors: &[(TenantId, Version)]) {
+        self.host.raise_floors(floors);
+    }
+
     fn learn_revocations(&mut self, news: &[(TenantId, Version)]) {
         self.host.learn_revocations(news);
     }
