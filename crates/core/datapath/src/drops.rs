@@ -63,6 +63,8 @@ reasons! {
     LacksChange = "lacks_change",
     /// Its sender's host lacks such a change, which this agent has had for seconds.
     BelowFloor = "below_floor",
+    /// It is from another project, and this host has heard no relay and no gateway for 3 s.
+    CutOff = "cut_off",
     /// The port is not bound here.
     NotHere = "not_here",
     /// The port that sent it is unknown, or has been deleted.

@@ -22,7 +22,7 @@ const HOST: &[&str] = &[
     "sink view commit apply review",
     "output discovery broadcast trunks firewall_log",
     "burst verdict source_guard",
-    "context floor addresses bridge metering neighbours qos renewal",
+    "contact context floor addresses bridge metering neighbours qos renewal",
     "local sightings",
     "balancer",
     "cuts stage",

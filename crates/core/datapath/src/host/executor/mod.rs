@@ -49,6 +49,7 @@ use super::{
     broadcast::Replicator,
     clock::Waking,
     config::Config,
+    contact::Contact,
     gateways::Gateways,
     local::advertiser::Advertiser,
     metering::Metering,
@@ -96,6 +97,7 @@ pub struct Executor {
     pub addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
+    contact: Contact,
     pub qos: Qos,
     pub balancer: Balancer,
     pub cuts: super::cuts::Cuts,
@@ -136,6 +138,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
+            contact: Contact::default(),
             qos: Qos::default(),
             balancer: Balancer::new(seed),
             cuts: Default::default(),
@@ -171,6 +174,7 @@ impl Executor {
     pub fn stage(&self) -> StageView<'_> {
         let Self { gateways, queues, replicator, renewals, neighbours, balancer, .. } = self;
         StageView {
+            contact: &self.contact,
             host: self.view(),
             gateways,
             queues,

@@ -13,10 +13,27 @@ use crate::{
         verdict::{SideEffect, Verdict},
     },
     overload::Lag,
+    time::Time,
     tunnel::{Opened, Taken},
 };
 
 impl Executor {
+    /// A relay or a gateway has spoken.
+    #[inline]
+    pub fn hear_contact(&mut self, now: Time) {
+        if self.contact.hear(now) {
+            self.queues.retry_waiting_for(Wait::Config);
+        }
+    }
+
+    pub(super) fn seek_contact(&mut self, sink: &mut dyn Sink) {
+        if self.contact.take_probe(self.now) {
+            for (&id, &tunnel) in &self.config.fleet.gateways {
+                self.output.probe(&self.config, HostRef { id, tunnel }, sink);
+            }
+        }
+    }
+
     /// If it must wait for its sender's answer, `entry` then says where it goes on.
     #[inline]
     pub(super) fn decapsulate(
@@ -45,6 +62,9 @@ impl Executor {
             Err(reason) => return reason.into(),
         };
         tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
+        if self.config.fleet.gateways.contains_key(&header.sender) {
+            self.hear_contact(self.now);
+        }
         let is_fleets = header.tenant == TenantId::FLEET;
         if matches!(header.kind, Kind::Probe | Kind::ProbeReply)
             && self.config.fleet.gateways.contains_key(&header.sender)

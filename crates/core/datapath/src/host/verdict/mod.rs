@@ -140,6 +140,8 @@ pub enum SideEffect {
     Cleared(TenantId, meshgate_model::HostId),
     /// Probes the gateway in use, unless that is under way.
     CheckGateway,
+    /// Probes every gateway, unless that has just been done.
+    SeekContact,
     Balancer(BalancerEvent),
     /// This listener's limit has refused a connection.
     RefusedByLimit(ObjectRef),

@@ -1,0 +1,57 @@
+//! A host that hears no relay and no gateway delivers nothing between different projects.
+
+use meshgate_datapath::DropReason;
+use meshgate_model::ObjectRef;
+
+use crate::{projects::send, world::*};
+
+/// Two VMs of the network's owner and one of a guest, all on host 0, which hears no relay.
+fn site() -> (World, [ObjectRef; 3]) {
+    let mut world = World::new();
+    let vms = [(BLUE, "10.0.0.5"), (BLUE, "10.0.0.6"), (GREEN, "10.0.0.7")]
+        .map(|(project, address)| world.vm_of(project, 0, address));
+    world.cut(0, true);
+    (world, vms)
+}
+
+/// Whether a datagram arrives within the project, at the other project, and from that.
+fn arrivals(world: &mut World, [first, second, guest]: [ObjectRef; 3]) -> [bool; 3] {
+    [(first, second), (first, guest), (guest, first)].map(|(from, to)| {
+        let (mac, address) = (world.mac(to), world.cloud.address(to).to_string());
+        send(world, from, mac, &address) == [to]
+    })
+}
+
+fn lose_everything(world: &mut World, is_lost: bool) {
+    world.network = Box::new(move |_| (usize::from(!is_lost), false));
+}
+
+#[test]
+fn an_isolated_host_serves_only_within_a_project_even_after_a_restart() {
+    let (mut world, vms) = site();
+    lose_everything(&mut world, true);
+    world.loses_handshakes = true;
+    world.wait(1_900);
+    assert_eq!(arrivals(&mut world, vms), [true; 3]);
+    world.wait(1_100);
+    assert_eq!(arrivals(&mut world, vms), [true, false, false]);
+    world.restart(0, Disk::Kept);
+    assert_eq!(arrivals(&mut world, vms), [true, false, false]);
+    world.wait(1_000);
+    lose_everything(&mut world, false);
+    world.loses_handshakes = false;
+    assert_eq!(arrivals(&mut world, vms), [true; 3]);
+    assert!(world.drops(DropReason::CutOff) > 0);
+}
+
+#[test]
+fn a_gateways_answer_keeps_projects_connected_without_any_relay() {
+    let (mut world, vms) = site();
+    world.gateways[0].is_dead = true;
+    for pause in [1_000, 2_000, 60_000] {
+        world.wait(pause);
+        assert_eq!(arrivals(&mut world, vms), [true; 3], "{pause}");
+    }
+    world.restart(0, Disk::Kept);
+    assert_eq!(arrivals(&mut world, vms), [true; 3]);
+}
