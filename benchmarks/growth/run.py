@@ -9,6 +9,7 @@ Steps run in the order given, and a later call may go on with the same cluster:
   grow    fills it to --times the size of Corvale; 10 is a million ports, and takes about 20 GB and 10 minutes
   starts  how long one more relay, and one more API server, take to be healthy
   join    how long --hosts hosts that start empty take to get their config from one relay
+  lists   how long Nova's and Horizon's lists take
   down    stops the cluster
 
 It exits with 1 if a figure misses its target. The targets are for a million ports.
@@ -21,6 +22,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import lists
 import tenants
 from cluster import Cluster, cpu_s, memory_mib
 
@@ -66,6 +68,7 @@ STEPS: dict[str, Step] = {
     "grow": grow,
     "starts": starts,
     "join": join,
+    "lists": lambda cluster, _: lists.run(cluster),
     "down": lambda cluster, _: cluster.down(),
 }
 

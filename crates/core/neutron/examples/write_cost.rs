@@ -40,7 +40,7 @@ impl Api {
         let mut draft = Draft::begin(tenant, Epoch(0));
         let response = draft.write(&request, &self.cloud, &mut self.addresses);
         assert!(response.is_success(), "{}", String::from_utf8_lossy(&response.body));
-        self.cloud.tenants.insert(id, draft.finish().0);
+        self.cloud.save(draft.finish().0);
         response.body
     }
 
@@ -65,7 +65,7 @@ impl Api {
         for request in &requests {
             assert!(draft.write(request, &self.cloud, &mut self.addresses).is_success());
         }
-        self.cloud.tenants.insert(id, draft.finish().0);
+        self.cloud.save(draft.finish().0);
         start.elapsed().as_secs_f64() * 1e6 / STORM as f64
     }
 

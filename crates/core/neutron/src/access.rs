@@ -105,16 +105,6 @@ fn admins_change(owner: &Tenant, id: Id, resource: &Resource) -> Option<&'static
     }
 }
 
-/// Whether [`authorize`] lets the caller see each stored resource of a kind in a tenant, so that a list need not ask.
-/// The project is compared, not its hash, so that a collision shows nothing.
-pub fn sees_all_of(caller: &Caller, owner: &Tenant, kind: Kind) -> bool {
-    caller.is_admin()
-        || kind == Kind::DefaultRule
-        || !matches!(kind, Kind::Policy | Kind::Trunk | Kind::Log)
-            && (!kind.is_octavias() || owner.guests.is_empty())
-            && owner.head().project == caller.project
-}
-
 impl Collection {
     /// The resource of this kind that `uuid` names in `owner`, if the caller may do this with it.
     pub fn find_for(

@@ -112,8 +112,11 @@ pub trait Cloud: Site {
     /// One tenant, if it was ever written.
     fn tenant(&self, id: TenantId) -> Option<Tenant>;
 
-    /// Every tenant, in any order. Only an admin's list asks.
+    /// Every tenant, in any order.
     fn tenants(&self) -> Vec<Tenant>;
+
+    /// The resources of every tenant, indexed for lists.
+    fn catalog(&self) -> crate::Catalog;
 
     /// The tenants for which [`Tenant::concerns_all`] holds, in any order.
     fn external_tenants(&self) -> Vec<Tenant>;

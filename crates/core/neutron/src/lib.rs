@@ -10,6 +10,7 @@
 //! resources   what each kind of resource means             ranges   NAT port ranges
 //! access      who may do what with a resource              directory  whose a UUID is
 //! sharing     one project's groups and floating IPs in another's tenant
+//! catalog     all tenants' resources, indexed for lists
 //! mending     records that are not as they should be
 //! import      resources that come from Neutron, and keep their ids
 //! draft, cloud                                         invariants  the pass that ends every write
@@ -17,6 +18,7 @@
 //! ```
 
 mod access;
+mod catalog;
 mod cloud;
 mod directory;
 mod draft;
@@ -33,6 +35,7 @@ pub mod state;
 mod steps;
 mod vlan_range;
 
+pub use catalog::{Catalog, Workers};
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
     Reusable, Shared, Site, Whereabouts, Withheld,
@@ -44,7 +47,7 @@ pub use resources::{
     endpoints,
     ports::bindings::{end_move, rebind},
 };
-pub use serve::{Request, Target, is_costly, is_octavias_path, read};
+pub use serve::{Request, Target, is_costly, is_long, is_octavias_path, read};
 pub use state::{Quotas, Resource, Tenant};
 pub use steps::Steps;
 pub use vlan_range::VlanRange;

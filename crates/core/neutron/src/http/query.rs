@@ -1,6 +1,6 @@
 //! The query string.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
@@ -8,6 +8,10 @@ use super::{Error, Result};
 
 /// Each costs a comparison for every resource listed. Nova sends up to 150 ids at a time.
 const MAX_PARAMETERS: usize = 256;
+
+/// Parameters that shape a list and filter nothing.
+const NOT_FILTERS: [&str; 7] =
+    ["fields", "limit", "marker", "page_reverse", "sort_dir", "sort_key", "verbose"];
 
 /// Each parameter with its values, in the order given.
 #[derive(Clone, Debug, Default)]
@@ -57,6 +61,17 @@ impl Query {
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[String])> {
         self.0.iter().map(|(name, values)| (name.as_str(), values.as_slice()))
+    }
+
+    pub fn filters(&self) -> impl Iterator<Item = (&str, &[String])> {
+        self.iter().filter(|(name, _)| !NOT_FILTERS.contains(name))
+    }
+
+    /// All that a list shows, filters or sorts by, unless it shows every attribute.
+    pub fn attributes(&self) -> Option<BTreeSet<&str>> {
+        self.last("fields")?;
+        let named = self.filled("fields").chain(self.filled("sort_key"));
+        Some(named.chain(self.filters().map(|it| it.0)).collect())
     }
 
     pub fn all(&self, name: &str) -> &[String] {

@@ -1,5 +1,7 @@
 //! The description of a kind of resource, from which `serve` provides its endpoints.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -8,7 +10,7 @@ use super::action::Action;
 use crate::{
     Caller, Cloud, Edit, Error, Guard, Tenant, directory,
     http::{Field, Fields, Result, excerpt},
-    state::{Common, Kind},
+    state::{Common, Kind, implied},
 };
 
 /// Attributes that every resource shows.
@@ -168,6 +170,22 @@ impl Collection {
     pub fn uuid_text(field: Field<'_>) -> Result<&str> {
         let text = field.value.as_str().filter(|text| text.parse::<Uuid>().is_ok());
         text.ok_or_else(|| field.is_not("a valid UUID"))
+    }
+
+    /// Whether it is one of the attributes that [`render_labels`](Self::render_labels) has.
+    pub fn is_label(&self, name: &str) -> bool {
+        self.standard()[..3].contains(&name) || name == "name" && self.editable.contains(&name)
+    }
+
+    /// Some of a resource's id, project and name, at a tenth of the cost of all. `None` for one that is only implied.
+    pub fn render_labels(&self, tenant: &Tenant, id: Id, names: &BTreeSet<&str>) -> Option<Value> {
+        let common = tenant.resource(id).filter(|_| !implied::is_counterpart(id))?.common()?;
+        let label = |&name: &&str| match name {
+            "id" => json!(tenant.uuid(id)),
+            "name" => json!(common.name),
+            _ => json!(tenant.project_of(id)),
+        };
+        Some(names.iter().map(|name| (*name, label(name))).collect())
     }
 
     /// A resource as clients see it.

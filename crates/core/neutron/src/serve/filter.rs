@@ -13,10 +13,6 @@ use crate::{
     resources::rules::matching,
 };
 
-/// Parameters that shape a list and filter nothing.
-const NOT_FILTERS: [&str; 7] =
-    ["fields", "limit", "marker", "page_reverse", "sort_dir", "sort_key", "verbose"];
-
 const FLAGS: [&str; 10] = [
     "admin_state_up",
     "belongs_to_default_sg",
@@ -59,7 +55,7 @@ const ADDRESS_KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"]
 /// A resource must pass all of them.
 pub struct Filters<'a>(Vec<Filter<'a>>);
 
-enum Filter<'a> {
+pub enum Filter<'a> {
     /// The attribute is shown as one of these, where `None` is null.
     OneOf(&'a str, Vec<Option<String>>),
     /// `fixed_ips`: for each key, some address has one of the values.
@@ -112,8 +108,11 @@ impl<'a> Filters<'a> {
                 }
             }
         };
-        let filters = query.iter().filter(|(name, _)| !NOT_FILTERS.contains(name));
-        filters.map(read).collect::<Result<_>>().map(Self)
+        query.filters().map(read).collect::<Result<_>>().map(Self)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Filter<'a>> {
+        self.0.iter()
     }
 
     pub fn accept(&self, resource: &Value) -> bool {
@@ -181,7 +180,7 @@ fn spellings(name: &str, text: &str) -> Result<Vec<Option<String>>> {
 }
 
 /// A time without a zone is in UTC. Neutron takes such a one, and Octavia shows it.
-fn parse_time(text: &str) -> Option<jiff::Timestamp> {
+pub fn parse_time(text: &str) -> Option<jiff::Timestamp> {
     text.parse().or_else(|_| format!("{text}Z").parse()).ok()
 }
 

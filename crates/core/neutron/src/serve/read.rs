@@ -1,6 +1,6 @@
 //! Answers a request that changes nothing.
 
-use meshgate_model::Id;
+use meshgate_model::{Id, ObjectRef};
 use serde_json::json;
 
 use super::{
@@ -27,7 +27,9 @@ pub fn read(request: &Request, cloud: &dyn Cloud) -> Response {
 }
 
 /// A read that shows this many ordinary resources takes about a millisecond.
-const COSTLY_WEIGHT: usize = 100;
+pub(super) const COSTLY_WEIGHT: usize = 100;
+/// And this many, under 20.
+const LONG_WEIGHT: usize = 1_500;
 /// The size of an ordinary resource.
 pub(super) const RESOURCE_BYTES: usize = 512;
 
@@ -39,9 +41,8 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
         return tenant.is_some_and(|tenant| request.shown_bytes(&tenant, most) >= most);
     }
     let reader = Reader { request, cloud };
-    let find = |item: &Option<Item>| item.as_ref().and_then(|item| reader.find(item).ok());
     let cost = match &request.route {
-        Route::Collection(of, under) => list::cost(reader, of, find(under), COSTLY_WEIGHT),
+        Route::Collection(of, under) => reader.cost_of_list(of, under.as_ref(), COSTLY_WEIGHT),
         Route::Item(item, _) => reader
             .find(item)
             .map_or(0, |(tenant, id)| weight(item.collection, &tenant, id, COSTLY_WEIGHT)),
@@ -51,6 +52,12 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
         _ => 0,
     };
     cost >= COSTLY_WEIGHT
+}
+
+/// Whether a costly read may take much longer than a page of a list does. A page should not wait behind such a one.
+pub fn is_long(request: &Request, cloud: &dyn Cloud) -> bool {
+    let Route::Collection(of, under) = &request.route else { return true };
+    Reader { request, cloud }.cost_of_list(of, under.as_ref(), LONG_WEIGHT) >= LONG_WEIGHT
 }
 
 /// As how many ordinary resources one counts when it is shown, with those that are shown inside it.
@@ -75,8 +82,7 @@ impl<'a> Reader<'a> {
             Route::Service(endpoint, segment) => self.serve(endpoint, segment),
             Route::Quotas(route) => quotas::read(self, route),
             Route::Collection(collection, under) => {
-                let under = under.as_ref().map(|item| self.find(item)).transpose()?;
-                list::read(self, collection, under)
+                list::read(self, collection, self.parent(under.as_ref())?)
             }
             Route::Item(item, under) => self.show(item, under.as_ref()),
             Route::Tags(item, tag) => {
@@ -86,6 +92,14 @@ impl<'a> Reader<'a> {
             }
             Route::Action(item, action, segment) => self.act(item, action, segment),
         }
+    }
+
+    fn parent(self, under: Option<&Item>) -> Result<Option<ObjectRef>> {
+        under.map(|it| self.find(it).map(|(tenant, id)| tenant.object_ref(id))).transpose()
+    }
+
+    fn cost_of_list(self, of: &Collection, under: Option<&Item>, most: usize) -> usize {
+        self.parent(under).map_or(0, |under| list::cost(self, of, under, most))
     }
 
     fn serve(self, endpoint: &Endpoint, segment: &str) -> Result<Response> {

@@ -28,7 +28,6 @@ impl Narrow {
             Key::Kind(kind) => (0, kind as u64),
             Key::RemoteGroup(group) => (1, group.0),
             Key::RangeOn(router) => (2, router.0),
-            Key::Device(digest) => (3, digest),
             Key::Tap(number) => (4, number),
             Key::HostName(digest) => (5, digest),
             Key::RuleLike(digest) => (6, digest),

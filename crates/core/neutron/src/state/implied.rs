@@ -31,6 +31,11 @@ pub fn is_counterpart(id: Id) -> bool {
     id.0 & IMPLIED_BIT != 0
 }
 
+/// The highest id of this kind that a member may see. It sees implied policies, but no implied ports.
+pub(crate) fn last_id(kind: super::Kind) -> Id {
+    Id(if kind == super::Kind::Port { IMPLIED_BIT - 1 } else { u64::MAX })
+}
+
 /// What the resource `id` implies.
 pub(super) fn by(id: Id, resource: &Resource) -> Option<Resource> {
     let port = |&Common { created_at, updated_at, revision, .. }| ServicePort {

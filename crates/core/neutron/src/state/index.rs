@@ -46,8 +46,6 @@ pub enum Key {
     WithRoom(Id, u8),
     /// The subnets of this network that have service types.
     Reserved(Id),
-    /// The ports with this digest of a `device_id`.
-    Device(u64),
     /// The ports with this [`tap_number`](model::ObjectRef::tap_number).
     Tap(u64),
     /// The ports that are bound to, or prepared for, this host.
@@ -96,11 +94,6 @@ pub enum Key {
 pub(crate) type Keys = SmallVec<[Key; 12]>;
 
 impl Key {
-    /// Finds ports by `device_id`.
-    pub fn device(device_id: &str) -> Self {
-        Self::Device(digest(device_id))
-    }
-
     /// Finds ports by `binding:host_id`.
     pub fn host_name(name: &str) -> Self {
         Self::HostName(digest(name))
@@ -287,9 +280,6 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     }
     if !port.active.host.is_empty() {
         keys.push(Key::host_name(&port.active.host));
-    }
-    if !port.device_id.is_empty() {
-        keys.push(Key::device(&port.device_id));
     }
     for ip in &object.fixed_ips {
         keys.push(Key::Address(ip.subnet, ip.address));

@@ -166,6 +166,11 @@ impl Tenant {
         self.resources.get(&id).map(|entry| &entry.resource)
     }
 
+    /// All that it holds, in order of id.
+    pub(crate) fn resources(&self) -> impl Iterator<Item = (Id, &Resource)> {
+        self.resources.iter().map(|(id, entry)| (*id, &entry.resource))
+    }
+
     /// The room that all of its resources take in the store.
     pub fn stored_bytes(&self) -> usize {
         self.stored_bytes

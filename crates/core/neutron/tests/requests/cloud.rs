@@ -1,15 +1,25 @@
 //! The least cloud that requests can run in.
 
-use std::{cell::Cell, collections::BTreeMap, net::Ipv4Addr};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    net::Ipv4Addr,
+};
 
 use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId};
 use meshgate_neutron::{
-    Agent, ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port,
+    Agent, ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant,
+    state::{Key, Port},
 };
 
 #[derive(Default)]
 pub struct Memory {
     pub tenants: BTreeMap<TenantId, Tenant>,
+    /// Those that share something, or hold something of another project.
+    tied: BTreeSet<TenantId>,
+    pub catalog: meshgate_neutron::Catalog,
+    /// The seconds since its clock began.
+    pub elapsed: u64,
     pub overlay_mtu: Option<u16>,
     pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
     /// Set while some process is too old for this release's features.
@@ -21,9 +31,21 @@ pub struct Memory {
     draws: Cell<u128>,
 }
 
+impl Memory {
+    pub fn save(&mut self, tenant: Tenant) {
+        self.catalog.update(self.tenants.get(&tenant.id()), &tenant);
+        self.tied.extend((tenant.has_ties() || tenant.concerns_all()).then_some(tenant.id()));
+        self.tenants.insert(tenant.id(), tenant);
+    }
+
+    fn tied(&self) -> impl Iterator<Item = &Tenant> {
+        self.tied.iter().map(|it| &self.tenants[it])
+    }
+}
+
 impl meshgate_neutron::Site for Memory {
     fn now(&self) -> u64 {
-        1_800_000_000
+        1_800_000_000 + self.elapsed
     }
 
     fn random(&self) -> [u8; 16] {
@@ -82,8 +104,22 @@ impl Cloud for Memory {
         self.tenants.values().cloned().collect()
     }
 
+    fn catalog(&self) -> meshgate_neutron::Catalog {
+        self.catalog.clone()
+    }
+
     fn external_tenants(&self) -> Vec<Tenant> {
-        self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
+        self.tied().filter(|tenant| tenant.concerns_all()).cloned().collect()
+    }
+
+    fn tenants_concerning(&self, guest: TenantId) -> Vec<Tenant> {
+        self.tied().filter(|tenant| tenant.concerns(guest)).cloned().collect()
+    }
+
+    /// No test has so many tenants. A benchmark has, and would spend its time here.
+    fn ports_with_tap(&self, number: u64) -> Vec<ObjectRef> {
+        let tenants = self.tenants.values().take_while(|_| self.tenants.len() < 1_000);
+        tenants.flat_map(|it| it.ids(Key::Tap(number)).map(|id| it.object_ref(id))).collect()
     }
 
     /// The harness refreshes them before the next request.

@@ -2,7 +2,7 @@
 
 use meshgate_model::{self as model, Change, Epoch, ObjectRef, TenantId};
 use meshgate_neutron::{
-    Caller, Cloud, Draft, Edit, Request, Response, Role, Tenant, mending, read, sharing,
+    Caller, Catalog, Cloud, Draft, Edit, Request, Response, Role, Tenant, mending, read, sharing,
     state::{FloatingIp, Key, Kind, Port},
 };
 use serde_json::{Value, json};
@@ -100,6 +100,10 @@ impl Api {
         }
         while self.refresh_copies() {}
         consistency::check_copies(&self.cloud);
+        if change.is_some() && self.cloud.tenants.values().all(|it| it.count(Kind::Port) < 100) {
+            let rebuilt = Catalog::of(self.cloud.tenants.values());
+            assert!(self.cloud.catalog == rebuilt, "the catalog has not followed {request:?}");
+        }
         self.change = change;
         response
     }
@@ -153,7 +157,7 @@ impl Api {
             stored.apply(change).unwrap();
             assert!(stored == written, "the change does not rebuild the tenant: {request:?}");
             consistency::check(&stored, &addresses);
-            self.cloud.tenants.insert(id, stored);
+            self.cloud.save(stored);
             self.cloud.addresses = addresses;
         }
         self.change = change;

@@ -1,6 +1,6 @@
 //! Filters, fields, sorting and pages.
 
-use meshgate_neutron::{Caller, Request, Role, is_costly};
+use meshgate_neutron::{Caller, Request, Role, Steps, is_costly, is_long, read};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, column, text};
@@ -106,11 +106,15 @@ fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
     let rules = Vec::from_iter((61..243).map(rule));
     api.ok("POST security-group-rules", json!({"security_group_rules": rules}));
     for (role, path, query, expected) in [
-        (Role::Reader, "/ports.json", "fields=id&limit=1", true),
+        (Role::Reader, "/ports.json", "fields=id&limit=1&status=ERROR", true),
+        (Role::Reader, "ports", "limit=1&sort_key=name", true),
+        (Role::Reader, "ports", "limit=1", false),
         (Role::Reader, "ports", &format!("network_id={network}"), true),
         (Role::Reader, &format!("security-groups/{group}"), "", true),
         (Role::Reader, "security-groups", &format!("id={group}"), true),
-        (Role::Admin, "routers", "", true),
+        (Role::Admin, "ports", "", true),
+        (Role::Admin, "routers", "", false),
+        (Role::Admin, "ports", &format!("network_id={network}&device_owner=network:dhcp"), false),
         (Role::Reader, "routers", "", false),
         (Role::Reader, "ports", "device_id=vm", false),
         (Role::Admin, &format!("ports/{port}"), "", false),
@@ -118,6 +122,37 @@ fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
         let caller = Caller::new("alice", role);
         let request = Request::parse(caller, "GET", &format!("/v2.0/{path}"), query, &[], None);
         assert_eq!(is_costly(&request.unwrap(), &api.cloud), expected, "{path}?{query}");
+    }
+}
+
+#[test]
+fn a_page_looks_at_few_resources_and_waits_behind_no_long_list() {
+    let mut api = Api::new();
+    let network = api.routed("10.0.0.0/16").network;
+    api.ok("POST ports?fields=id", json!({"ports": vec![json!({"network_id": network}); 9_000]}));
+    for role in [Role::Admin, Role::Member] {
+        let parse = |query: &str| {
+            Request::parse(Caller::new("alice", role), "GET", "/v2.0/ports", query, &[], None)
+                .unwrap()
+        };
+        for query in [
+            "",
+            "sort_key=id",
+            "sort_key=created_at&sort_dir=desc",
+            "sort_key=name&sort_key=mac_address&page_reverse=True",
+            &format!("network_id={network}&device_owner=network:dhcp"),
+            "mac_address=fa:16:3e:00:01:00",
+            "fixed_ips=ip_address=10.0.7.7",
+            "tags=red",
+        ] {
+            let (request, steps) = (parse(&format!("limit=20&{query}")), Steps::from_now());
+            assert_eq!(read(&request, &api.cloud).status, 200);
+            assert!(steps.taken() < 500, "{query} took {} steps", steps.taken());
+            assert!(!is_long(&request, &api.cloud), "{query}");
+        }
+        for query in ["", "limit=9000", "limit=20&sort_key=status", "limit=20&status=ERROR"] {
+            assert!(is_long(&parse(query), &api.cloud), "{query}");
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod allocation;
 mod answers;
 mod audit;
 mod balancers;
+mod catalog;
 mod cloud;
 mod consistency;
 mod floating_ips;

@@ -70,6 +70,8 @@ pub struct Server {
     /// By project. Admins are apart, so that Nova never waits behind members.
     members_reads: Background<String>,
     admins_reads: Background<String>,
+    /// For the lists that take some milliseconds, so that they wait behind none that takes seconds.
+    pages: Background<String>,
     large_requests: Gate<String>,
     surveys: Gate<String>,
     last_surveys: Gate<String>,
@@ -91,6 +93,7 @@ impl Server {
             request_rates: RequestRates::default(),
             members_reads: Background::default(),
             admins_reads: Background::default(),
+            pages: Background::default(),
             large_requests: Gate::new(LARGE_REQUESTS),
             surveys: Gate::new(1),
             last_surveys: Gate::new(statistics::MAX_LAST_SURVEYS),

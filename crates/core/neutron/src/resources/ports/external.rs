@@ -2,11 +2,11 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{FixedIp, Floating, Id, Mac};
+use meshgate_model::{FixedIp, Floating, Id, Mac, ObjectRef};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Resource,
+    Edit, Resource, Tenant,
     http::{Field, Result},
     resources::{
         Call, View,
@@ -16,6 +16,8 @@ use crate::{
     },
     state::{NatAddress, Port, Subnet, implied},
 };
+
+const ROUTER_GATEWAY: &str = "network:router_gateway";
 
 /// Claims the addresses that a port is about to get, and releases those that it loses. Routers and floating
 /// IPs draw on the same pools, so an address that the client has not chosen is chosen again here.
@@ -79,9 +81,9 @@ fn needs_claim(edit: &Edit<'_>, subnet: Id) -> bool {
         && edit.get(subnet).is_some_and(|it: &Subnet| !it.object.is_automatic())
 }
 
-/// Shows a [`ServicePort`](implied::ServicePort).
-pub fn show_service_port(view: View<'_>, id: Id) -> Option<Value> {
-    let (tenant, device) = (view.tenant, implied::counterpart(id));
+/// The port that a [`ServicePort`](implied::ServicePort) stands for, and its network. Its ids are that one's tenant's.
+pub fn service_port(tenant: &Tenant, id: Id) -> Option<(ObjectRef, Port)> {
+    let device = implied::counterpart(id);
     tenant.get::<implied::ServicePort>(id)?;
     let (own, router) = match tenant.resource(device)? {
         Resource::Router(router) => (router.gateway, Some(router)),
@@ -97,11 +99,16 @@ pub fn show_service_port(view: View<'_>, id: Id) -> Option<Value> {
 
     let (mut port, is_routers) = (super::blank(Default::default(), network.id), router.is_some());
     port.device_id = tenant.uuid(device).to_string();
-    port.device_owner =
-        if is_routers { "network:router_gateway" } else { "network:floatingip" }.into();
+    port.device_owner = if is_routers { ROUTER_GATEWAY } else { "network:floatingip" }.into();
     port.object.fixed_ips = ipv4.chain(ipv6).collect();
     port.object.mac = Mac::of_gateway(network, port.object.fixed_ips.first()?.address);
-    // Its network and subnets are another tenant's.
+    Some((network, port))
+}
+
+/// Shows a [`ServicePort`](implied::ServicePort).
+pub fn show_service_port(view: View<'_>, id: Id) -> Option<Value> {
+    let (network, port) = service_port(view.tenant, id)?;
+    let is_routers = port.device_owner == ROUTER_GATEWAY;
     let owner = view.cloud.tenant(network.tenant)?;
     let mut shown = super::show_port(View { tenant: &owner, ..view }, id, &port)?;
     shown["status"] = json!(if is_routers { "ACTIVE" } else { "N/A" });

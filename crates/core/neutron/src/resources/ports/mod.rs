@@ -12,6 +12,7 @@ pub mod reserved;
 pub mod security;
 pub mod subports;
 
+pub use external::service_port;
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 

@@ -48,7 +48,7 @@ pub static POLICIES: Collection = Collection {
     show,
 };
 
-static SHAREABLE: [&Collection; 6] =
+pub static SHAREABLE: [&Collection; 6] =
     [&NETWORKS, &GROUPS, &ADDRESS_GROUPS, &SUBNET_POOLS, &ADDRESS_SCOPES, &super::qos::POLICIES];
 const ACTIONS: [(&str, Access); 2] =
     [("access_as_shared", Access::Shared), ("access_as_external", Access::External)];
