@@ -7,6 +7,6 @@
 **Fix.** Only a keyring whose old key a thief may know goes on ([N6](N6-keys-ordered-by-clock.md) tells which). The others wait.
 `meshgate_api_rotation_awaits` and the alert `MeshgateRotationWaits` name the agent.
 
-**Test.** `a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_ever`. The test that demanded the hour now does so after a retirement.
+**Test.** `a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_hours`. The test that demanded the hour now does so after a retirement.
 
-**Cost.** One dead host keeps all keys from their daily rotation until it is mended or retired.
+**Cost.** One dead host keeps all keys from their daily rotation until it is mended or retired. Since 0.5.0, [they pass it after a day](../rotation-and-absent-hosts.md).

@@ -331,6 +331,37 @@ fn nobody_obeys_a_retired_host_or_sends_it_anything() {
     assert!(all_works(&mut world, vms));
 }
 
+/// A packet has only two bits of a key's number, so the fourth rotation brings back the number of the old one.
+#[test]
+fn a_host_that_rotations_have_passed_exchanges_nothing_until_it_has_heard_a_relay() {
+    use meshgate_model::{KeyMaterial, Secret};
+    for tenant in [TenantId::FLEET, TenantId(1)] {
+        let (mut world, vms @ [client, server]) = cloud();
+        world.cut(0, true);
+        for number in 1..=4 {
+            world.edit(|cloud| {
+                let Some(Object::Keyring(keyring)) = cloud.objects(tenant).get_mut(&Id::SECRET)
+                else {
+                    unreachable!()
+                };
+                keyring.sending += 1;
+                keyring.keys[0].number += 1;
+                keyring.keys[0].material = KeyMaterial::Whole(Secret([number; 16]));
+            });
+            for (from, to) in [(client, "10.0.0.6:80"), (server, "10.0.0.5:80")] {
+                assert!(
+                    world.connect(from, to, UDP).is_none() && world.arrival().is_none(),
+                    "{number}"
+                );
+            }
+        }
+        world.cut(0, false);
+        world.publish();
+        hear_relay(&mut world, 3);
+        assert!(all_works(&mut world, vms));
+    }
+}
+
 /// The thief is of 0.1.0, and the backup lacks it. Its key lasts until the last step of the rotation.
 #[test]
 fn a_forgotten_gateway_speaks_for_no_vm_at_any_step_of_the_rotation_or_after_a_restart() {

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Change, Id, Revision, TenantId};
+use meshgate_model::{Change, HostId, Id, Revision, TenantId};
 use meshgate_neutron::Tenant;
 
 use crate::{
-    Settings,
+    Settings, View,
     write::{KeyStage, keyring_of},
 };
 
@@ -22,16 +22,21 @@ const MAX_BEGUN: usize = 16;
 const REST_ROUNDS: (u64, u64) = (4, 30);
 
 /// For how many rounds a step waits for an agent that is enrolled but not connected, if a thief may know the
-/// old key. That agent then reaches no other until it has reached a relay. Any other rotation waits for ever.
+/// old key. That agent then reaches no other until it has reached a relay.
 const PATIENCE_ROUNDS: u64 = 3_600;
 
-/// What the relays say of the agents.
+/// Any other rotation passes an agent that has been absent for so many rounds: a day. It may still be forwarding.
+const ABSENCE_ROUNDS: u64 = 86_400;
+
+/// Unless more than one agent in so many has been. They are then a zone that is cut off, rather than dead machines.
+const MAX_PASSED_SHARE: usize = 10;
+
+/// What the agents have applied, be they connected now or not.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Confirmed {
-    /// Every connected agent has applied this.
-    pub applied: Revision,
-    /// Every enrolled agent is connected.
-    pub is_everyone: bool,
+struct Confirmed {
+    by_all: Revision,
+    /// By all but those that a rotation passes.
+    by_the_awaited: Revision,
 }
 
 #[derive(Debug)]
@@ -44,6 +49,10 @@ pub(super) struct Rotations {
     thefts: u64,
     keyrings: BTreeMap<TenantId, State>,
     round: u64,
+    /// The agents that no relay vouches for, and for how many rounds none has.
+    absent: BTreeMap<HostId, u64>,
+    /// Whether those that are long absent are few enough to be passed.
+    may_pass: bool,
 }
 
 #[derive(Debug)]
@@ -52,13 +61,15 @@ struct State {
     made_at: u64,
     has_retired: bool,
     predates_restore: bool,
+    /// An agent may have a later keyring, with retirements that the store has lost.
+    awaits_receipts: bool,
     /// Those from before its oldest key was made.
     thefts: u64,
     /// A revision with the keyring at this stage, and for how many rounds this server has known that. Only
     /// rounds with a working store and relay count, so no outage uses up the patience.
     revision: Revision,
     rounds: u64,
-    /// The rounds since all agents first had it. One that leaves after that takes this stage with it.
+    /// The rounds since all awaited agents first had it. One that leaves after that takes this stage with it.
     rested: u64,
 }
 
@@ -72,6 +83,8 @@ impl Rotations {
             thefts: 0,
             keyrings: BTreeMap::new(),
             round,
+            absent: BTreeMap::new(),
+            may_pass: false,
         }
     }
 
@@ -97,6 +110,7 @@ impl Rotations {
                 made_at,
                 has_retired,
                 predates_restore,
+                awaits_receipts: keyring.restored.is_some(),
                 revision,
                 rounds: 0,
                 rested: 0,
@@ -105,9 +119,34 @@ impl Rotations {
         }
     }
 
-    /// Whether some keyring has two keys.
-    pub fn is_under_way(&self) -> bool {
-        self.keyrings.values().any(|state| state.stage.is_rotating())
+    /// The absent agents that hold up a step, with their names.
+    pub fn awaited<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a str> {
+        let waiting =
+            || self.keyrings.values().filter(|it| it.stage.is_rotating() && it.rested == 0);
+        let latest = waiting().map(|it| it.revision).max();
+        let latest_restored = waiting().filter(|it| it.awaits_receipts).map(|it| it.revision).max();
+        let holds_up = move |id| {
+            let needed = if self.passes(id) { latest_restored } else { latest };
+            !view.is_present(id) && needed > Some(view.applied_by(id))
+        };
+        view.hosts().filter(move |it| holds_up(it.0)).map(|it| it.1.name.as_str())
+    }
+
+    fn passes(&self, agent: HostId) -> bool {
+        self.may_pass && self.absent.get(&agent) > Some(&ABSENCE_ROUNDS)
+    }
+
+    /// Counts one more round of each absence.
+    fn survey(&mut self, view: &View) -> Confirmed {
+        let (most, rest) = (view.applied.by_most.revision, &view.applied.by_the_rest);
+        let longer = |&id| (id, self.absent.get(&id).map_or(1, |rounds| rounds + 1));
+        self.absent = rest.keys().map(longer).collect();
+        let long = self.absent.values().filter(|&&rounds| rounds > ABSENCE_ROUNDS).count();
+        self.may_pass = long <= 1 || view.hosts().nth(long * MAX_PASSED_SHARE - 1).is_some();
+        let least = |counts: &dyn Fn(HostId) -> bool| {
+            rest.iter().filter(|it| counts(*it.0)).map(|it| it.1.revision).fold(most, Revision::min)
+        };
+        Confirmed { by_all: least(&|_| true), by_the_awaited: least(&|id| !self.passes(id)) }
     }
 
     /// Whether the fleet's keyring names another authority than this server's.
@@ -115,20 +154,25 @@ impl Rotations {
         self.authority != 0 && self.noted_authority.is_some_and(|it| it != self.authority)
     }
 
-    /// The keyrings that are ready for the step after their stage.
+    /// The keyrings that are ready for the step after their stage. Every connected agent has `applied` that.
     pub fn next_round(
         &mut self,
-        agents: Confirmed,
+        view: &View,
+        applied: Revision,
         unix_seconds: u64,
     ) -> Vec<(TenantId, KeyStage)> {
+        let agents = self.survey(view);
         self.round = (self.round + 1) % ROUNDS;
         let lifetime = self.lifetime.as_secs();
         let rest = (lifetime / 4).clamp(REST_ROUNDS.0, REST_ROUNDS.1);
         let (mut steps, mut begun) = (Vec::new(), 0);
         for (&tenant, state) in &mut self.keyrings {
-            let is_applied = agents.applied >= state.revision;
+            let is_applied = applied >= state.revision;
+            let confirmed =
+                if state.awaits_receipts { agents.by_all } else { agents.by_the_awaited };
             state.rounds += u64::from(is_applied);
-            state.rested += u64::from(is_applied && agents.is_everyone || state.rested > 0);
+            state.rested +=
+                u64::from(is_applied && confirmed >= state.revision || state.rested > 0);
             if tenant.0 % ROUNDS != self.round {
                 continue;
             }

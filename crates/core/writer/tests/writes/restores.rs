@@ -158,6 +158,16 @@ fn a_restore_starts_one_rotation_of_every_key() {
     }
 }
 
+/// It may hold the only receipt of a retirement.
+#[test]
+fn the_rotation_after_a_restore_passes_no_absent_host() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.store = rig.store.clone().restored_over(None);
+    assert_eq!(watch(rig, 100, 0, Agents::OneAbsent), [(vec![0, 1], 0)]);
+    crate::rotations::wait(rig, 90_000);
+    assert_eq!(rig.servers[0].cache.rotation_awaits().count(), 1);
+}
+
 #[test]
 fn a_store_that_is_short_of_space_takes_a_retirement_back() {
     let rig = &mut Rig::new("198.18.0.0/24");

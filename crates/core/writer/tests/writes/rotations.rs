@@ -13,6 +13,9 @@ pub enum Agents {
     Confirm,
     Lag,
     OneAbsent,
+    TwoAbsent,
+    /// Two are never connected at once.
+    TakeTurns,
     NoRelay,
 }
 
@@ -36,12 +39,18 @@ pub fn watch(
     let (mut seen, revision_before) = (Vec::new(), rig.store.revision);
     let stage = |it: Keyring| (Vec::from_iter(it.keys.iter().map(|key| key.number)), it.sending);
     rig.unix_seconds = unix_seconds;
-    for _ in 0..rounds {
+    for round in 0..rounds {
         rig.pass(100);
         let (before, revision) = (stage(fleet_keys(rig)), rig.store.revision);
         let cache = &mut rig.servers[0].cache;
         let presence = cache.view().hosts().enumerate();
-        let presence = presence.map(|(n, (id, _))| (id, n > 0 || agents != Agents::OneAbsent));
+        let is_absent = |n| match agents {
+            Agents::OneAbsent => n == 0,
+            Agents::TwoAbsent => n < 2,
+            Agents::TakeTurns => n as u64 == round / 10 % 2,
+            _ => false,
+        };
+        let presence = presence.map(|(n, (id, _))| (id, !is_absent(n)));
         let progress = Progress {
             revision,
             applied: if agents == Agents::Lag { revision_before } else { revision },
@@ -64,6 +73,13 @@ pub fn watch(
     seen
 }
 
+/// So many more rounds pass with the agents as they were, and none takes a step.
+pub fn wait(rig: &mut Rig, rounds: u64) {
+    for _ in 0..rounds {
+        assert!(rig.servers[0].cache.rotations(rig.unix_seconds).is_empty());
+    }
+}
+
 #[test]
 fn an_old_key_is_replaced_in_three_steps_that_each_wait_for_the_agents() {
     let rig = &mut Rig::new("198.18.0.0/24");
@@ -75,7 +91,7 @@ fn an_old_key_is_replaced_in_three_steps_that_each_wait_for_the_agents() {
 }
 
 #[test]
-fn a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_ever() {
+fn a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_hours() {
     let rig = &mut Rig::new("198.18.0.0/24");
     rig.run(0, plain(Work::Remove { name: "host-1".into(), force: true }));
     rig.feed(0);
@@ -85,6 +101,41 @@ fn a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_ever() {
     assert_eq!(watch(rig, 8_000, DAY, Agents::OneAbsent), [(vec![1, 2], 1)]);
     let sending = ["admin", "a"].map(|project| keys(rig, TenantId::of_project(project)).sending);
     assert_eq!((sending, rig.servers[0].cache.rotation_awaits().count()), ([1, 0], 1));
+}
+
+#[test]
+fn a_host_that_has_been_absent_for_a_day_holds_up_no_rotation_until_it_is_back() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    assert_eq!(watch(rig, 100, DAY, Agents::OneAbsent), [(vec![0, 1], 0)]);
+    wait(rig, DAY - 500);
+    // The relay falls silent, and such rounds do not count.
+    rig.pass(10_000);
+    wait(rig, 1_000);
+    assert_eq!(watch(rig, 200, DAY, Agents::OneAbsent), []);
+    assert_eq!(watch(rig, 400, DAY, Agents::OneAbsent), [(vec![0, 1], 1), (vec![1], 1)]);
+    assert_eq!(watch(rig, 10, 2 * DAY, Agents::OneAbsent), [(vec![1, 2], 1)]);
+    assert_eq!(rig.servers[0].cache.rotation_awaits().count(), 0);
+    assert_eq!(watch(rig, 100, 2 * DAY, Agents::OneAbsent), [(vec![1, 2], 2), (vec![2], 2)]);
+    watch(rig, 10, 2 * DAY, Agents::Confirm);
+    assert_eq!(watch(rig, 1_000, 3 * DAY, Agents::OneAbsent), [(vec![2, 3], 2)]);
+    assert_eq!(rig.servers[0].cache.rotation_awaits().count(), 1);
+}
+
+#[test]
+fn no_rotation_passes_a_large_part_of_the_fleet() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    assert_eq!(watch(rig, 100, DAY, Agents::TwoAbsent), [(vec![0, 1], 0)]);
+    wait(rig, 2 * DAY);
+    assert_eq!(rig.servers[0].cache.rotation_awaits().count(), 2);
+}
+
+#[test]
+fn keys_rotate_although_the_agents_are_never_all_connected_at_once() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    assert_eq!(
+        watch(rig, 200, DAY, Agents::TakeTurns),
+        [(vec![0, 1], 0), (vec![0, 1], 1), (vec![1], 1)]
+    );
 }
 
 #[test]
