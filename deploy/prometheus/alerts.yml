@@ -84,6 +84,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot save usage, or who has a public address. Its log names the file and the cause."
+      - alert: MeshgateAddressLogTooSmall
+        expr: meshgate_api_address_log_days_short > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The address log of {{ $labels.instance }} will keep {{ $value }} days fewer than it should. Raise --ledger-file-gib, or lower --address-log-days."
       - alert: MeshgateAddressesNotFreed
         expr: meshgate_api_gateways_unconfirmed_seconds > 60
         for: 1m
@@ -196,7 +202,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "No tunnel key is replaced while {{ $labels.agent }} has no relay. Mend it or retire it. After a retirement, it is cut off within an hour."
+          summary: "No tunnel key is replaced while {{ $labels.agent }} has no relay. Mend it or retire it. It is cut off from the others after a day, or within an hour of a retirement."
       - alert: MeshgatePeerRefuted
         expr: increase(meshgate_agent_peers_refuted_total[10m]) > 0
         labels: {severity: critical}

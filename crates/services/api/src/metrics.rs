@@ -39,6 +39,7 @@ pub struct Metrics {
     pub audit_skipped: Counter,
     pub audit_lost: Counter,
     pub ledger_failures: Counter,
+    pub address_log_days_short: Gauge,
     pub usage_silent_hosts: Gauge,
     nova_events: Family<Label<&'static str>, Counter>,
     pub gateways_unconfirmed_seconds: Seconds,
@@ -87,6 +88,11 @@ impl Metrics {
                 r,
                 "ledger_failures",
                 "Times that usage or the address log could not be saved",
+            ),
+            address_log_days_short: add(
+                r,
+                "address_log_days_short",
+                "The days that the address log lacks room for, at the last day's rate",
             ),
             usage_silent_hosts: add(
                 r,

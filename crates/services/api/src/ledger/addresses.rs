@@ -21,10 +21,13 @@ use rusqlite::{Connection, OptionalExtension};
 use uuid::Uuid;
 
 use super::{
+    archive::{self, Pace},
     assignments,
     clock::{self, Reading},
     coverage::{self, Reach},
+    database,
     lingering::{self, Ending},
+    room,
 };
 
 /// `eras` has those of an assignment's start and end, unless both are the first. Triggers fill it, also during a rollback.
@@ -55,7 +58,7 @@ const SCHEMA: &str = "
         SELECT ifnull(max(until), CAST(unixepoch('subsec') * 1000 AS INTEGER)) AS sure_ms FROM coverage;";
 
 pub fn schema() -> String {
-    [coverage::SCHEMA, SCHEMA].concat()
+    [coverage::SCHEMA, SCHEMA, archive::SCHEMA, room::SCHEMA].concat()
 }
 
 pub struct Sample {
@@ -117,8 +120,21 @@ pub fn log(
     Ok(())
 }
 
+/// Does a little of the work that keeps the file under `max_bytes`. Returns whether there is more to do.
+pub fn make_room(db: &Connection, max_bytes: u64, pace: Pace, now: Timestamp) -> Result<bool> {
+    let sure: i64 = db.query_row("SELECT sure_ms FROM clock", [], |row| row.get(0))?;
+    let forced = room::forced_expiry(db, max_bytes)?;
+    forced.map(|before| expire(db, before)).transpose()?;
+    // A file that release 0.4.0 has filled has no page for a first block.
+    db.execute_batch(&database::limit(max_bytes + max_bytes / 16))?;
+    let has_more = archive::step(db, sure.min(now.as_millisecond()), pace)?;
+    db.execute_batch(&database::limit(max_bytes))?;
+    Ok(has_more || forced.is_some())
+}
+
 fn expire(db: &Connection, before: i64) -> Result<()> {
     coverage::expire(db, before)?;
+    archive::expire(db, before)?;
     // A slow clock may have dated its end.
     db.execute(
         "DELETE FROM assignments WHERE until < ? AND NOT EXISTS (SELECT 1 FROM eras, former_coverage
@@ -224,6 +240,7 @@ fn set(
         db.prepare_cached("UPDATE assignments SET until = ? WHERE rowid = ?")?
             .execute((at, row))?;
         coverage::note_change(db, at)?;
+        room::note_ending(db, at)?;
         lingering::begin(db, row, ending)?;
     }
     Ok(())
@@ -277,7 +294,12 @@ fn in_era(db: &Connection, question: Question, reach: &Reach) -> Result<(bool, V
          AND (until IS NULL OR (ifnull(last, 0), until) >= (?2, ?4))",
     )?;
     let (mut holders, mut former) = (Vec::new(), Vec::new());
-    for prefix in std::iter::successors(Some(IpNet::from(address)), IpNet::supernet) {
+    let prefixes =
+        Vec::from_iter(std::iter::successors(Some(IpNet::from(address)), IpNet::supernet));
+    for it in archive::find(db, &prefixes, reach.era, (earliest, reach.latest))? {
+        holders.push(dated(it.assignment, it.since, Some(it.until))?);
+    }
+    for prefix in prefixes {
         let values = (prefix.to_string(), reach.era, reach.latest, earliest);
         for row in find.query_map(values, |row| row.try_into())? {
             holders.push(holder(row?)?);
@@ -300,7 +322,10 @@ fn in_era(db: &Connection, question: Question, reach: &Reach) -> Result<(bool, V
 }
 
 fn holder((json, since, until): (String, i64, Option<i64>)) -> Result<Holder> {
+    dated(serde_json::from_str(&json)?, since, until)
+}
+
+fn dated(assignment: Assignment, since: i64, until: Option<i64>) -> Result<Holder> {
     let text = |ms| Timestamp::from_millisecond(ms).map(|it| format!("{it:.3}"));
-    let (assignment, until) = (serde_json::from_str(&json)?, until.map(text).transpose()?);
-    Ok(Holder { assignment, since: text(since)?, until })
+    Ok(Holder { assignment, since: text(since)?, until: until.map(text).transpose()? })
 }

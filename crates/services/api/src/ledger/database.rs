@@ -19,7 +19,7 @@ const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
 const OPENING: &str =
     "CREATE TEMP TABLE opening AS SELECT NULL AS uptime_ms, NULL AS covered_until";
 
-const PAGES_PER_GIB: u64 = 1 << 18;
+const PAGE_BYTES: u64 = 4_096;
 const MAX_QUEUED_JOBS: usize = 16;
 
 type Job = Box<dyn FnOnce(Result<Transaction<'_>>) -> bool + Send>;
@@ -32,8 +32,8 @@ pub struct Database {
 impl Database {
     /// The file is opened for the first job, and again after each that fails.
     pub fn start(path: PathBuf, schema: &str, max_gib: u16) -> Result<Self> {
-        let schema =
-            format!("PRAGMA max_page_count = {}; {schema}", u64::from(max_gib) * PAGES_PER_GIB);
+        // The limit comes last, so that a full file of an earlier release gets its new tables.
+        let schema = format!("{schema}; {}", limit(u64::from(max_gib) << 30));
         let ((jobs, mut queue), file) = (mpsc::channel::<Job>(MAX_QUEUED_JOBS), path.clone());
         thread::Builder::new().name("ledger".into()).spawn(move || {
             let mut kept = None;
@@ -66,6 +66,11 @@ impl Database {
         _ = self.jobs.send(job).await;
         result.await?.with_context(|| format!("cannot use {}", self.path.display()))
     }
+}
+
+/// The statement that keeps a file from growing beyond this.
+pub fn limit(bytes: u64) -> String {
+    format!("PRAGMA max_page_count = {};", bytes / PAGE_BYTES)
 }
 
 fn open(path: &Path, schema: &str) -> Result<Connection> {

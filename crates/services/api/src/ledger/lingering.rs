@@ -74,11 +74,26 @@ pub fn confirm(db: &Connection, view: &View, now: i64) -> Result<()> {
     Ok(())
 }
 
+/// Release 0.4.0 reads no archive, and after a rollback would be certain that nobody had an address that is in there.
+/// So it is given a holder of every address that lingers until `time`. This release knows it by its revision.
+pub fn doubt_until(db: &Connection, time: i64) -> Result<()> {
+    for prefix in ["0.0.0.0/0", "::/0"] {
+        let extend = "UPDATE lingering SET until = max(until, ?) WHERE prefix = ? AND revision < 0";
+        if db.prepare_cached(extend)?.execute((time, prefix))? == 0 {
+            let holder = serde_json::json!({"prefix": prefix, "kind": "archived", "project": "",
+                "id": uuid::Uuid::nil(), "name": "only release 0.5.0 and later can tell", "device_id": ""});
+            let insert = "INSERT INTO lingering VALUES (?, ?, 0, 0, -1, NULL, ?)";
+            db.execute(insert, (prefix, holder.to_string(), time))?;
+        }
+    }
+    Ok(())
+}
+
 /// Those that had ended before `time`, and may have been in use: each one's JSON, start and end.
 pub fn at(db: &Connection, prefix: IpNet, time: i64) -> Result<Vec<(String, i64, Option<i64>)>> {
     let mut find = db.prepare_cached(
         "SELECT DISTINCT json, since, ended FROM lingering
-         WHERE prefix = ?1 AND ended < ?2 AND ifnull(until >= ?2, ended + ?3 < (SELECT max(until) FROM coverage))",
+         WHERE prefix = ?1 AND revision >= 0 AND ended < ?2 AND ifnull(until >= ?2, ended + ?3 < (SELECT max(until) FROM coverage))",
     )?;
     let rows = find.query_map((prefix.to_string(), time, USUAL_DELAY_MS), |row| row.try_into())?;
     Ok(rows.collect::<Result<_, _>>()?)

@@ -4,6 +4,7 @@
 //! agreement, and the store carries none of it.
 
 mod addresses;
+mod archive;
 mod assignments;
 mod clock;
 mod coverage;
@@ -12,6 +13,7 @@ mod feeder;
 mod gaps;
 mod lingering;
 mod periods;
+mod room;
 mod usage;
 
 use std::{
@@ -67,7 +69,7 @@ pub struct LedgerArgs {
     /// How long to remember who had a public address
     #[arg(long, value_name = "DAYS", default_value_t = 180, value_parser = clap::value_parser!(u16).range(1..))]
     pub address_log_days: u16,
-    /// Each of its two files stops growing at this size, because it may share its disk with the store
+    /// Each of its two files stops growing at this size, because it may share its disk with the store. The address log then forgets its oldest days
     #[arg(long, value_name = "GIB", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=4_096))]
     pub ledger_file_gib: u16,
 }
@@ -79,6 +81,8 @@ pub struct Ledger {
     addresses: Database,
     started: Instant,
     interval_s: u16,
+    /// What an operator must be told, while the address log lacks room for its days.
+    shortage: parking_lot::Mutex<Option<String>>,
     /// Held during a collection.
     collected: Mutex<Collected>,
 }
@@ -123,9 +127,11 @@ impl Ledger {
             addresses,
             started: Instant::now(),
             interval_s: args.usage_interval_s,
+            shortage: Default::default(),
             collected: Mutex::default(),
         });
         tasks.spawn(ledger.clone().log_addresses(args.address_log_days));
+        tasks.spawn(ledger.clone().keep_room(args.clone()));
         tasks.spawn(ledger.clone().keep_collecting());
         tasks.spawn(ledger.clone().watch_fleet());
         Ok(ledger)
@@ -328,6 +334,39 @@ impl Ledger {
             }
             sleep(if logged.is_some() { WRITE_GAP } else { RETRY_TIME }).await;
         }
+    }
+
+    async fn keep_room(self: Arc<Self>, args: LedgerArgs) -> Result<()> {
+        let (gib, wanted) = (args.ledger_file_gib, f64::from(args.address_log_days));
+        let work = move |db: &_| {
+            let (max_bytes, now) = (u64::from(gib) << 30, Timestamp::now());
+            let has_more = addresses::make_room(db, max_bytes, archive::Pace::USUAL, now)?;
+            Ok((has_more, room::days(db, max_bytes, now.as_millisecond())?))
+        };
+        loop {
+            let done = self.addresses.run(work).await;
+            if let Ok((_, days)) = done {
+                self.engine
+                    .metrics
+                    .address_log_days_short
+                    .set((wanted - days).ceil().max(0.0) as i64);
+                *self.shortage.lock() = (days < wanted).then(|| {
+                    format!(
+                        "at the last day's rate, this API server's address log has room for {} of its {wanted} \
+                         days, and then forgets the oldest: raise --ledger-file-gib from {gib}, or lower \
+                         --address-log-days",
+                        days.floor()
+                    )
+                });
+            }
+            let has_more = matches!(done, Ok((true, _)));
+            self.note(done.map(drop));
+            sleep(if has_more { WRITE_GAP } else { RETRY_TIME }).await;
+        }
+    }
+
+    pub fn shortage(&self) -> Option<String> {
+        self.shortage.lock().clone()
     }
 
     fn note(&self, result: Result<()>) -> bool {

@@ -75,6 +75,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     }
     status.problems.splice(..0, server.why_closed(&view).filter(|_| is_open));
     status.problems.extend(overdue);
+    status.problems.extend(server.ledger.as_ref().and_then(|it| it.shortage()));
     let absent = view.hosts_before_epoch().filter(|&(id, _)| !view.is_present(id));
     status.problems.extend(absent.take(MAX_NAMES).map(|(_, name)| {
         format!(

@@ -1,3 +1,5 @@
+mod archived;
+
 use super::*;
 use crate::ledger::database::prepare;
 
