@@ -1,8 +1,8 @@
 // Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 // It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
-// when that is a copy (copies.go), takes part in reads of one round trip (reads.go), and keeps a tenant's transactions
-// in order (order.go).
+// when that is a copy (copies.go), takes part in reads of one round trip (reads.go), keeps a tenant's transactions
+// in order (order.go), and tells clients of an election (terms.go).
 package main
 
 import (
@@ -160,5 +160,6 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	}
 	server := v3rpc.Server(etcd, nil, hashFromSnapshot(etcd), options...)
 	serveTestimony(server, etcd)
+	serveTerms(server, etcd)
 	return server, serveVitals(server)
 }

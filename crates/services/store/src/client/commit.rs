@@ -87,7 +87,7 @@ impl Client {
                 Err(_) if transaction.changes.is_empty() => return Outcome::Unknown,
                 Err(CallError::Uncertain(_) | CallError::Compacted) => may_be_applied = true,
             }
-            self.router.pause().await;
+            self.router.pause_on(&route).await;
             if let Some(earlier) = earlier.take() {
                 let _ = timeout_at(deadline, earlier).await;
             }

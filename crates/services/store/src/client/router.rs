@@ -1,19 +1,23 @@
 //! Which member to talk to: the leader, unless it is silent or slow to this client, and then a member that has one.
 //!
 //! A task for each member keeps a connection and asks for its status, seldom while all is well
-//! and at once when a caller is kept waiting.
+//! and at once when a caller is kept waiting or the member says that there has been an election.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture, join_all};
 use meshgate_wire::operator::MemberStatus;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TIMEOUT;
-use crate::etcd::membership::{GetStatus, GetVitals, ListMembers, Member, Status, Vitals};
+use crate::etcd::membership::{
+    AwaitTerm, GetStatus, GetVitals, ListMembers, Member, Status, Vitals,
+};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 use crate::timing::{RoundTrips, timeout_awake};
 
@@ -24,7 +28,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// A member that takes longer to confirm a read is shown as not healthy.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// A call that takes longer sets off probes. A relay calls every 200 ms, so it probes before a frozen leader is replaced.
+/// A call that takes longer sets off probes.
 pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(50);
 /// A member whose probes take that long is left, if another is so many times as quick.
 const QUICKER: u32 = 4;
@@ -118,7 +122,11 @@ impl Router {
             if let Some(route) = self.current() {
                 return route;
             }
-            self.pause().await;
+            let mut choice = self.choice.clone();
+            tokio::select! {
+                () = self.pause() => {}
+                true = choice.wait_for(Option::is_some).map(|it| it.is_ok()) => {}
+            }
         }
     }
 
@@ -255,8 +263,11 @@ impl Router {
     ) -> Result<C::Response, Unavailable> {
         let tries = async {
             loop {
-                match self.attempt(&self.route().await, call.clone()).await {
-                    Err(CallError::NotTaken(_) | CallError::Uncertain(_)) => self.pause().await,
+                let route = self.route().await;
+                match self.attempt(&route, call.clone()).await {
+                    Err(CallError::NotTaken(_) | CallError::Uncertain(_)) => {
+                        self.pause_on(&route).await
+                    }
                     result => return result.map_err(|error| Unavailable(error.to_string())),
                 }
             }
@@ -329,6 +340,8 @@ async fn keep_probing(
     report: impl Fn(Probe),
 ) {
     let (mut last, mut round_trips) = (Probe::Pending, RoundTrips::default());
+    // It outlasts other probes: HTTP/2 ends a connection on which many answers come for calls that were given up.
+    let mut election = pin!(Fuse::terminated());
     loop {
         suspicion.mark_unchanged();
         let was_unfit = matches!(last, Probe::Unfit(_));
@@ -337,8 +350,25 @@ async fn keep_probing(
             tracing::debug!(address, "not using this store member: {reason}");
         }
         report(last.clone());
-        sleep(MIN_PROBE_INTERVAL).await;
-        let _ = timeout(IDLE_PROBE_INTERVAL, suspicion.changed()).await;
+        match &last {
+            Probe::Up(connection, status, _) if election.is_terminated() => {
+                election.set(await_term(connection.clone(), status.term).fuse());
+            }
+            Probe::Up(..) => {}
+            _ => election.set(Fuse::terminated()),
+        }
+        let pause = async {
+            sleep(MIN_PROBE_INTERVAL).await;
+            let _ = timeout(IDLE_PROBE_INTERVAL, suspicion.changed()).await;
+        };
+        tokio::select! { () = pause => {}, () = &mut election => {} }
+    }
+}
+
+/// Ends when the member should be probed again. A member that does not know the call never ends it.
+async fn await_term(connection: Connection, after: u64) {
+    if connection.call(AwaitTerm { after }).await.is_err() {
+        connection.closed().await;
     }
 }
 

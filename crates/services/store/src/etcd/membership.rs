@@ -200,6 +200,19 @@ impl Call for Ping {
 #[derive(Clone, Message)]
 pub(crate) struct GetVitals {}
 
+/// Answered once the member has applied an entry of a later term, or after a second. Only the etcd in `etcd/` knows it.
+#[derive(Clone, Message)]
+pub(crate) struct AwaitTerm {
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+}
+
+impl Call for AwaitTerm {
+    const PATH: &'static str = "/meshgate.Terms/Await";
+    const NEEDS_LEADER: bool = false;
+    type Response = Done;
+}
+
 /// What a member has done in the last 1.5 s.
 #[derive(Clone, Copy, Message)]
 pub(crate) struct Vitals {

@@ -10,7 +10,7 @@ mod raft;
 mod release;
 
 pub(crate) use connection::{CallError, ConnectError, Connection, Tls, dial_tls};
-pub(crate) use raft::RaftMessage;
+pub(crate) use raft::time_out_now;
 pub(crate) use release::check_release;
 
 /// A request that gets one response.

@@ -1,4 +1,4 @@
-//! Two of Raft's own messages, which a supervisor posts to its etcd's peer port.
+//! One of Raft's own messages, which a supervisor posts to its etcd's peer port.
 //!
 //! etcd's API can move the leadership only through a leader that works. Its peer protocol has no
 //! such limit, and every release must keep that protocol to run beside the one before it.
@@ -14,15 +14,8 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use super::dial_tls;
 use super::membership::Status;
 
-/// With the numbers of `MessageType` in `raft.proto`. Neither can make Raft unsafe, since any
-/// follower may lose sight of its leader, or stand for election, at any time.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum RaftMessage {
-    /// The follower stands for election at once.
-    TimeoutNow = 14,
-    /// The follower has no leader until it next hears from one. etcd 3.5 ignores it.
-    ForgetLeader = 23,
-}
+/// Its number in `MessageType` of `raft.proto`.
+const TIMEOUT_NOW: i32 = 14;
 
 #[derive(Message)]
 struct Envelope {
@@ -36,28 +29,26 @@ struct Envelope {
     term: u64,
 }
 
-impl RaftMessage {
-    /// Posts it to the follower that gave `status`, which ignores it if that term has ended.
-    pub async fn post(
-        self,
-        status: &Status,
-        address: SocketAddr,
-        tls: Arc<ClientConfig>,
-    ) -> anyhow::Result<()> {
-        let Status { header, version, leader, term, .. } = status;
-        let body = Envelope { kind: self as i32, to: header.member_id, from: *leader, term: *term };
-        let head = format!(
-            "POST /raft HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\
+/// Has the follower that gave `status` stand for election at once, unless that term has ended. This cannot make
+/// Raft unsafe, since any follower may stand at any time.
+pub(crate) async fn time_out_now(
+    status: &Status,
+    address: SocketAddr,
+    tls: Arc<ClientConfig>,
+) -> anyhow::Result<()> {
+    let Status { header, version, leader, term, .. } = status;
+    let body = Envelope { kind: TIMEOUT_NOW, to: header.member_id, from: *leader, term: *term };
+    let head = format!(
+        "POST /raft HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\
              X-Etcd-Cluster-ID: {:x}\r\nX-Server-Version: {version}\r\nContent-Length: {}\r\n\r\n",
-            header.cluster_id,
-            body.encoded_len(),
-        );
-        let mut stream = dial_tls(&address.to_string(), tls).await?;
-        stream.write_all(&[head.into_bytes(), body.encode_to_vec()].concat()).await?;
-        stream.flush().await?;
-        let mut answer = String::new();
-        BufReader::new(stream).read_line(&mut answer).await?;
-        ensure!(answer.starts_with("HTTP/1.1 204"), "etcd answered {:?}", answer.trim());
-        Ok(())
-    }
+        header.cluster_id,
+        body.encoded_len(),
+    );
+    let mut stream = dial_tls(&address.to_string(), tls).await?;
+    stream.write_all(&[head.into_bytes(), body.encode_to_vec()].concat()).await?;
+    stream.flush().await?;
+    let mut answer = String::new();
+    BufReader::new(stream).read_line(&mut answer).await?;
+    ensure!(answer.starts_with("HTTP/1.1 204"), "etcd answered {:?}", answer.trim());
+    Ok(())
 }

@@ -1,47 +1,63 @@
 //! Starts an election as soon as the leader has died or frozen, without waiting for Raft's timer.
 //!
 //! That timer must be long, because a leader that waits for its disk sends no heartbeats. So each
-//! follower's supervisor pings the leader with a call that touches no disk. If the pings fail, it
-//! has its own etcd forget the leader, which the leader's next heartbeat undoes. Once a majority
-//! has stayed without a leader, the one among them with the longest log stands for election.
+//! follower's supervisor pings the leader with a call that touches no disk. Once a majority has a ping overdue
+//! and logs that have stopped growing, the one among them with the longest log stands for election.
+//! If it loses, because another log had grown meanwhile, that member stands at once.
 //!
-//! Whatever goes wrong here costs one election at most, and Raft's timer still runs behind it.
+//! Whatever goes wrong here costs an election or two, and Raft's timer still runs behind it. No write is lost in
+//! one, since a client sends it again and its guard holds only once.
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Context;
-use futures_util::future::join_all;
+use anyhow::{Context, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use meshgate_model::Patience;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::config::raft_address;
-use super::decision::{Position, majority};
+use super::config::{Config, raft_address};
+use super::decision::{Disk, Position, majority};
 use super::handover;
-use super::peers::{Ask, Link};
+use super::peers::Ask;
 use super::state::Supervisor;
-use crate::etcd::membership::{GetStatus, ListMembers, Ping, Status};
-use crate::etcd::{Connection, RaftMessage};
+use crate::etcd::membership::{ListMembers, Ping, Status};
+use crate::etcd::{Connection, time_out_now};
 use crate::timing::timeout_awake;
 
-/// Time for a follower to log what a dead leader had already sent it.
-const SETTLE_TIME: Duration = Duration::from_millis(10);
-const CANVASS_PAUSE: Duration = Duration::from_millis(10);
+/// Between two looks at the log. It is also time for a follower to log what a dead leader had already sent it.
+const CANVASS_PAUSE: Duration = Duration::from_millis(4);
+const NOISE_HALF_LIFE: Duration = Duration::from_secs(3);
+
+/// The times here are those at the default election timeout, and grow with it.
+impl Config {
+    /// 20 ms.
+    fn ping_pause(&self) -> Duration {
+        self.election_timeout() / 30
+    }
+
+    /// 30 ms.
+    fn least_patience(&self) -> Duration {
+        self.election_timeout() / 20
+    }
+
+    /// 300 ms. Each term begins with it, so false alarms cannot follow each other closely.
+    fn most_patience(&self) -> Duration {
+        self.election_timeout() / 2
+    }
+}
 
 /// A follower's word that it has lost its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Leaderless {
     term: u64,
     log_end: Position,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Failure {
-    /// Its connection broke, and it takes no other.
-    Dead,
-    Silent,
 }
 
 pub(super) async fn watch_leader(supervisor: &Supervisor) -> Infallible {
@@ -72,101 +88,137 @@ async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Res
     let urls = &known.iter().find(|it| it.id == status.leader).context("no such member")?.peer_urls;
     let leader = config.args.members.iter().position(|it| urls.contains(&it.peer_url()));
     let leader = leader.context("the leader is not in --members")?;
+    let (suspect, is_suspected) = watch::channel(false);
     tokio::select! {
         never = handover::relieve(supervisor, status, leader) => Ok(never),
-        failed = replace_once_failed(supervisor, status, &own, leader) => failed,
+        never = ping(supervisor, config.args.members[leader].address, &suspect) => Ok(never),
+        failed = campaign(supervisor, status, &own, leader, is_suspected) => failed,
     }
 }
 
-async fn replace_once_failed(
+/// Suspects the leader while a ping is overdue or refused. One that has never answered may only be behind a firewall.
+async fn ping(
+    supervisor: &Supervisor,
+    leader: SocketAddr,
+    suspect: &watch::Sender<bool>,
+) -> Infallible {
+    let (config, began) = (&supervisor.config, Instant::now());
+    let bounds = (config.least_patience(), config.most_patience());
+    let mut patience = Patience::new(bounds, NOISE_HALF_LIFE, Duration::ZERO);
+    let exchange = async |open: Option<Connection>| {
+        let ask = async {
+            let connection = match open {
+                Some(connection) => connection,
+                None => supervisor.connect(leader).await.ok()?,
+            };
+            connection.call(Ping {}).await.ok().map(|_| connection)
+        };
+        timeout(config.election_timeout(), ask).await.ok().flatten()
+    };
+    let reconnect = async || loop {
+        match exchange(None).await {
+            Some(connection) => break connection,
+            None => sleep(config.heartbeat_interval()).await,
+        }
+    };
+    let mut connection = reconnect().await;
+    loop {
+        let due = Instant::now() + config.ping_pause();
+        let _ = timeout_at(due, connection.closed()).await;
+        let mut answer = pin!(async {
+            match exchange(Some(connection)).await {
+                None => exchange(None).await,
+                answered => answered,
+            }
+        });
+        let in_time = timeout_awake(patience.at(began.elapsed()), &mut answer).await;
+        if !matches!(in_time, Some(Some(_))) {
+            suspect.send_replace(true);
+        }
+        connection = match if let Some(answered) = in_time { answered } else { answer.await } {
+            Some(connection) => connection,
+            None => reconnect().await,
+        };
+        suspect.send_if_modified(std::mem::take);
+        // A late timer of its own shows a noisy machine as well as a late answer does.
+        patience.note(due.elapsed(), began.elapsed());
+    }
+}
+
+/// Says whether this member has lost its leader, and stands if it should.
+async fn campaign(
     supervisor: &Supervisor,
     status: &Status,
     own: &Connection,
     leader: usize,
+    mut is_suspected: watch::Receiver<bool>,
 ) -> anyhow::Result<Infallible> {
-    let config = &supervisor.config;
-    loop {
-        let failure = await_failure(supervisor, config.args.members[leader].address).await;
-        post(supervisor, RaftMessage::ForgetLeader, status).await?;
-        sleep(match failure {
-            Failure::Dead => SETTLE_TIME,
-            Failure::Silent => config.heartbeat_interval() * 5 / 2,
-        })
-        .await;
-        let campaign = canvass(supervisor, own, status.term, leader);
-        if let Ok(true) = timeout(config.election_timeout(), campaign).await.unwrap_or(Ok(false)) {
-            let name = &config.args.members[leader].name;
-            tracing::warn!(?failure, "a majority has lost the leader {name}; starting an election");
-            supervisor.metrics.early_elections.inc();
-            post(supervisor, RaftMessage::TimeoutNow, status).await?;
-        } else {
-            *supervisor.leaderless.lock() = None;
-        }
-    }
-}
-
-/// Returns when a leader that has answered stops answering. One that never has may only be behind
-/// a firewall.
-async fn await_failure(supervisor: &Supervisor, leader: SocketAddr) -> Failure {
-    let interval = supervisor.config.heartbeat_interval() * 2;
-    let patience = supervisor.config.heartbeat_interval() * 3;
-    let connect = async || {
-        let connection = supervisor.connect(leader).await?;
-        connection.call(Ping {}).await?;
-        anyhow::Ok(connection)
+    let (config, term) = (&supervisor.config, status.term);
+    let read_log = || match supervisor.report().disk {
+        Disk::Voter(log) => Ok(log),
+        _ => bail!("this member has no vote"),
     };
-    let mut connection = loop {
-        match timeout(supervisor.config.election_timeout(), connect()).await {
-            Ok(Ok(connection)) => break connection,
-            _ => sleep(interval).await,
-        }
-    };
+    let mut may_stand_at = Instant::now();
     loop {
-        let _ = timeout(interval, connection.closed()).await;
-        let ping = async {
-            match connection.call(Ping {}).await {
-                Ok(_) => Ok(connection),
-                Err(_) => connect().await,
+        is_suspected.wait_for(|&it| it).await?;
+        own.call(Ping {}).await?;
+        let (mut log_end, mut is_still_at) = (read_log()?.last, Instant::now());
+        // Another member may stand just as the leader answers again.
+        let mut looks_until = Instant::now() + config.heartbeat_interval();
+        while Instant::now() < looks_until {
+            sleep(CANVASS_PAUSE).await;
+            let (log, now) = (read_log()?, Instant::now());
+            if std::mem::replace(&mut log_end, log.last) != log.last {
+                is_still_at = now + config.least_patience();
             }
-        };
-        connection = match timeout_awake(patience, ping).await {
-            Some(Ok(connection)) => connection,
-            Some(Err(_)) => return Failure::Dead,
-            None => return Failure::Silent,
-        };
+            let is_election_open = log.term > term;
+            let is_in_doubt = log_end.term <= term && (is_election_open || *is_suspected.borrow());
+            if is_in_doubt {
+                looks_until = now + config.heartbeat_interval();
+            }
+            let word = Some(Leaderless { term, log_end })
+                .filter(|_| is_in_doubt && (is_election_open || is_still_at <= now));
+            *supervisor.leaderless.lock() = word;
+            if let Some(word) = word.filter(|_| may_stand_at <= now)
+                && candidate(&canvass(supervisor, word, leader).await, term) == Some(config.me)
+            {
+                let name = &config.args.members[leader].name;
+                tracing::warn!("a majority has lost the leader {name}; starting an election");
+                supervisor.metrics.early_elections.inc();
+                may_stand_at = now + config.election_timeout();
+                stand(supervisor, &Status { term: log.term, ..status.clone() }).await?;
+            }
+            // From here on Raft's own timer is at work too, and nothing is urgent.
+            if now > is_still_at + config.election_timeout() {
+                sleep(config.ping_pause()).await;
+            }
+        }
+        *supervisor.leaderless.lock() = None;
     }
 }
 
-/// Asks the others for as long as this member has no leader in `term`. Says whether it should stand.
+/// Each member's word. Once a majority has lost the leader, the rest are hardly waited for: they may be lost with it.
 async fn canvass(
     supervisor: &Supervisor,
-    own: &Connection,
-    term: u64,
+    own: Leaderless,
     leader: usize,
-) -> anyhow::Result<bool> {
+) -> Vec<Option<Leaderless>> {
     let config = &supervisor.config;
-    // Read once, so that all members compare the same positions and only one stands.
-    let log_end = supervisor.report().disk.log_end().context("this member has no vote")?;
-    loop {
-        let status = own.call(GetStatus {}).await?;
-        if status.leader != 0 || status.term != term {
-            return Ok(false);
+    let mut answers = vec![None; supervisor.links.len()];
+    answers[config.me] = Some(own);
+    let others =
+        supervisor.links.iter().enumerate().filter(|it| ![leader, config.me].contains(&it.0));
+    let mut asks = FuturesUnordered::from_iter(
+        others.map(|(member, link)| async move { (member, link.ask(&Ask::Leaderless).await) }),
+    );
+    let mut deadline = Instant::now() + 2 * config.heartbeat_interval();
+    while let Ok(Some((member, answer))) = timeout_at(deadline, asks.next()).await {
+        answers[member] = answer.ok().flatten();
+        if candidate(&answers, own.term).is_some() {
+            deadline = deadline.min(Instant::now() + config.ping_pause());
         }
-        *supervisor.leaderless.lock() = Some(Leaderless { term, log_end });
-        let ask = async |(index, link): (usize, &Link)| match index {
-            _ if index == leader => None,
-            _ if index == config.me => Some(Leaderless { term, log_end }),
-            _ => timeout(2 * config.heartbeat_interval(), link.ask(&Ask::Leaderless))
-                .await
-                .ok()?
-                .ok()?,
-        };
-        let answers = join_all(supervisor.links.iter().enumerate().map(ask)).await;
-        if candidate(&answers, term) == Some(config.me) {
-            return Ok(true);
-        }
-        sleep(CANVASS_PAUSE).await;
     }
+    answers
 }
 
 /// Who should stand, given each member's answer. Nobody does who could not win.
@@ -178,13 +230,10 @@ fn candidate(answers: &[Option<Leaderless>], term: u64) -> Option<usize> {
     (voters.count() >= majority(answers.len())).then_some(best)
 }
 
-pub(super) async fn post(
-    supervisor: &Supervisor,
-    message: RaftMessage,
-    own: &Status,
-) -> anyhow::Result<()> {
+/// Has this member stand for election, unless the term of its `own` status is over.
+pub(super) async fn stand(supervisor: &Supervisor, own: &Status) -> anyhow::Result<()> {
     let config = &supervisor.config;
-    let post = message.post(own, raft_address(config.local()), config.credentials.client_config());
+    let post = time_out_now(own, raft_address(config.local()), config.credentials.client_config());
     timeout(config.election_timeout(), post).await?
 }
 

@@ -12,9 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::decision::majority;
-use super::election::post;
+use super::election::stand;
 use super::state::Supervisor;
-use crate::etcd::RaftMessage;
 use crate::etcd::membership::{GetVitals, MoveLeader, Status, Vitals};
 use crate::timing::RoundTrips;
 
@@ -68,7 +67,7 @@ pub(super) async fn relieve(supervisor: &Supervisor, status: &Status, leader: us
                 // Such a leader takes two more syncs to hand over. It sends entries only between syncs, so
                 // the followers' logs are level, and this member can win an election without it.
                 if pace.is_some_and(|it| it.vitals.has_slow_disk()) {
-                    return post(supervisor, RaftMessage::TimeoutNow, status).await;
+                    return stand(supervisor, status).await;
                 }
                 let connection = supervisor.connect(members[leader].address).await?;
                 connection.call(MoveLeader { to: status.header.member_id }).await?;
