@@ -46,6 +46,11 @@ pub trait Site {
     /// Every enrolled host and gateway.
     fn agents(&self) -> Vec<Agent>;
 
+    /// The zone of each agent of this role, at least once. Every network and router that is shown asks for it.
+    fn zones(&self, role: meshgate_model::HostRole) -> Vec<String> {
+        self.agents().into_iter().filter(|it| it.host.role == role).map(|it| it.host.zone).collect()
+    }
+
     /// Whether the hosts that need this bound port have applied [`Port::placed_at`], and its own
     /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;

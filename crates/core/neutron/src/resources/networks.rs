@@ -66,7 +66,7 @@ pub static NETWORKS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object = model::Network { up: true, ..Default::default() };
-    let zone_hints = zones::read_hints(call.fields)?;
+    let zone_hints = zones::read_hints(edit.cloud, call.fields)?;
     let network = Network { common, object, port_security: true, zone_hints, ..Network::default() };
     save(edit, id, network, call)
 }
@@ -207,7 +207,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let mut shown = json!({
         "admin_state_up": network.object.up,
         "availability_zone_hints": network.zone_hints,
-        "availability_zones": [zones::ZONE],
+        "availability_zones": zones::with(view.cloud, model::HostRole::Host),
         "dns_domain": dns::show_domain(&network.object.dns_domain),
         "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,

@@ -5,7 +5,7 @@
 use meshgate_model::{HostRole, ObjectRef, TenantId};
 use serde_json::{Value, json};
 
-use super::{Asked, Endpoint, Listing, Scope, Serve, Service, zones::ZONE};
+use super::{Asked, Endpoint, Listing, Scope, Serve, Service, zones};
 use crate::{
     Agent, Edit, Error, Response,
     http::{Field, Method, Result, excerpt},
@@ -106,7 +106,7 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
             HostRole::Gateway => "Meshgate gateway agent",
         },
         "alive": Some(agent.is_connected).filter(|&it| it || !asked.cloud.is_out_of_sight(agent.id)),
-        "availability_zone": ZONE,
+        "availability_zone": zones::name(&agent.host.zone),
         "binary": "meshgate-agent",
         "configurations": {"tunneling_ip": agent.host.tunnel.ip(), "tunnel_port": agent.host.tunnel.port(), "bridge_mappings": mappings},
         "created_at": null,

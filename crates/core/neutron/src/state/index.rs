@@ -52,6 +52,8 @@ pub enum Key {
     Host(model::HostId),
     /// The ports with this digest of a `binding:host_id`, which outlives the host's id.
     HostName(u64),
+    /// The agents of this role that have this digest of a zone.
+    Zone(u8, u64),
     /// The rules with this digest of their meaning.
     RuleLike(u64),
     /// The resources with this digest of a name.
@@ -141,7 +143,9 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.push(names(copy.of.to.port));
             keys.extend(copy.is_applied.then(|| names(copy.of.to.router)));
         }
-        Resource::Bare(it) if let Object::Host(host) = &**it => keys.push(Key::named(&host.name)),
+        Resource::Bare(it) if let Object::Host(host) = &**it => {
+            keys.extend([Key::named(&host.name), Key::Zone(host.role as u8, digest(&host.zone))])
+        }
         Resource::Bare(it) if let Object::RetiredName(it) = &**it => {
             keys.push(Key::named(&it.name))
         }

@@ -240,6 +240,22 @@ impl Tenant {
         self.index.scan(keys).inspect(|_| steps::take(1))
     }
 
+    /// In the fleet: each zone that has an agent of this role. It takes one lookup for each.
+    pub fn zones(&self, role: meshgate_model::HostRole) -> Vec<String> {
+        let from = |digest| {
+            self.scan(Key::Zone(role as u8, digest)..=Key::Zone(role as u8, u64::MAX)).next()
+        };
+        let firsts = std::iter::successors(from(0), |(key, _)| match key {
+            Key::Zone(_, digest) => from(digest.checked_add(1)?),
+            _ => None,
+        });
+        let zone = |(_, id)| match self.get(id)? {
+            meshgate_model::Object::Host(host) => Some(host.zone.clone()),
+            _ => None,
+        };
+        firsts.filter_map(zone).collect()
+    }
+
     /// The `T`s that `key` finds, oldest first.
     pub fn find<'a, T: Stored + 'a>(
         &'a self,

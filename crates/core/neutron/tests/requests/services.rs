@@ -218,6 +218,27 @@ fn links_walk_a_sorted_list_of_agents() {
 }
 
 #[test]
+fn the_operators_zones_are_shown_and_taken_as_hints() {
+    let mut api = with_agents();
+    for (agent, zone) in api.cloud.agents.iter_mut().zip(["east", "west", "east"]) {
+        agent.host.zone = zone.into();
+    }
+    let zones = api.get("availability_zones")["availability_zones"].take();
+    assert_eq!(column(&zones, "name"), json!(["east", "west", "east"]));
+    assert_eq!(column(&zones, "state"), json!(["available", "unavailable", "unavailable"]));
+    for (kind, all) in [("network", json!(["east", "west"])), ("router", json!(["east"]))] {
+        let id = api.create(kind, json!({"availability_zone_hints": ["nova", "west"]}));
+        let shown = api.show(kind, &id);
+        assert_eq!(shown["availability_zone_hints"], json!(["nova", "west"]));
+        assert_eq!(shown["availability_zones"], all);
+        let other = json!({kind: {"availability_zone_hints": ["north"]}});
+        api.refused(&format!("POST {kind}s"), other, 404, "AvailabilityZoneNotFound");
+    }
+    let agents = api.sign_in("admin").get("agents")["agents"].take();
+    assert_eq!(column(&agents, "availability_zone"), json!(["east", "west", "east"]));
+}
+
+#[test]
 fn the_one_zone_follows_its_agents_and_is_the_only_hint() {
     let mut api = with_agents();
     let zones = api.get("availability_zones")["availability_zones"].take();

@@ -78,7 +78,7 @@ fn remove_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object = model::Router { up: true, ..Default::default() };
-    let zone_hints = zones::read_hints(call.fields)?;
+    let zone_hints = zones::read_hints(edit.cloud, call.fields)?;
     edit.put(id, Router { common, object, zone_hints, ..Router::default() });
     update(edit, id, call)
 }
@@ -140,7 +140,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let mut shown = json!({
         "admin_state_up": router.object.up,
         "availability_zone_hints": router.zone_hints,
-        "availability_zones": [zones::ZONE],
+        "availability_zones": zones::with(view.cloud, model::HostRole::Gateway),
         "external_gateway_info": gateway::show(view, id, router),
         "routes": router.object.routes,
         "status": "ACTIVE",
