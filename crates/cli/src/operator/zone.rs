@@ -8,6 +8,7 @@ use super::{Connection, output::count};
 
 const EXAMPLES: &str = "\
 A host sends by a gateway of its own zone while one works, and else by any other.
+It also prefers the relays that were started with that --zone.
 A host without a zone uses them all alike. `meshgate fleet` shows the zones.
 
 Examples:

@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshgate_model::Revision;
 use meshgate_sync::fanout::{Datagram, PeerWatch};
 use meshgate_sync::follow::{Action, RelaySelector};
-use meshgate_wire::stream::RelayProbe;
+use meshgate_wire::stream::{RelayProbe, ZoneTag};
 
 const RELAYS: usize = 8;
 const AGENTS: usize = 200;
@@ -29,6 +29,7 @@ struct Relay {
     state: State,
     revision: Revision,
     peers: PeerWatch,
+    zone: ZoneTag,
 }
 
 struct Agent {
@@ -65,7 +66,13 @@ fn number(address: SocketAddr) -> usize {
 impl Relay {
     fn answer(&self, question: RelayProbe) -> Option<RelayProbe> {
         let is_starved = self.state == State::Starved;
-        let reply = RelayProbe { revision: self.revision, is_starved, follows: None, ..question };
+        let reply = RelayProbe {
+            revision: self.revision,
+            is_starved,
+            follows: None,
+            zone: self.zone,
+            ..question
+        };
         self.is_running().then_some(reply)
     }
 
@@ -80,7 +87,7 @@ impl Fleet {
         let relay = |seed| {
             let mut peers = PeerWatch::new(seed as u64);
             peers.learn(&all, Duration::ZERO);
-            Relay { state: State::Well, revision: Revision(1), peers }
+            Relay { state: State::Well, revision: Revision(1), peers, zone: ZoneTag::default() }
         };
         let agent = |seed| Agent {
             selector: RelaySelector::new(RELAYS, seed as u64),
@@ -244,19 +251,49 @@ fn an_agent_follows_the_call_from_a_third_relay_that_freezes() {
     assert_eq!([0..4, 4..8, 0..4, 4..8].map(left_behind), [0; 4]);
 }
 
+/// Long enough for all to have their standby streams, and to have found the relays steady.
+const STEADY_MS: u64 = 20_000;
+
 #[test]
-fn a_stall_of_60_ms_moves_nobody_and_a_relay_that_stalls_for_longer_is_left_within_120() {
-    for offset in [0, STEP_MS] {
-        let mut fleet = Fleet::settled();
-        // By then all have their standby streams.
-        fleet.run(20_000 + offset);
+fn a_steady_relay_that_freezes_is_left_within_70_ms() {
+    let mut fleet = Fleet::settled();
+    fleet.run(STEADY_MS);
+    fleet.set([0], State::Frozen);
+    assert_eq!((fleet.run(70).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
+}
+
+#[test]
+fn stalls_that_a_relay_has_lately_had_move_nobody_and_a_longer_one_is_still_noticed() {
+    let mut fleet = Fleet::settled();
+    fleet.run(STEADY_MS);
+    for stall_ms in [40, 50, 60, 80, 110, 110] {
         fleet.set([0], State::Frozen);
-        let stalled = fleet.run(60);
+        let stalled = fleet.run(stall_ms);
         fleet.set([0], State::Well);
-        assert_eq!((stalled.moves, fleet.run(5_000).moves), (0, 0));
-        fleet.set([0], State::Frozen);
-        assert_eq!((fleet.run(120).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
+        assert_eq!((stalled.moves, fleet.run(5_000).moves), (0, 0), "{stall_ms} ms");
     }
+    fleet.set([0], State::Frozen);
+    assert_eq!((fleet.run(150).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
+}
+
+#[test]
+fn agents_follow_their_own_zones_relays_and_need_no_handshake_when_all_of_those_fail() {
+    let mut fleet = Fleet::settled();
+    let zone = |number: usize| ZoneTag::of(["east", "west"][number % 2]);
+    (0..RELAYS).for_each(|relay| fleet.relays[relay].zone = zone(relay));
+    (0..AGENTS).for_each(|agent| fleet.agents[agent].selector.set_zone(zone(agent)));
+    let away = |fleet: &Fleet| {
+        let is_away =
+            |&agent: &usize| fleet.agents[agent].selector.relay().map(zone) != Some(zone(agent));
+        (0..AGENTS).filter(is_away).count()
+    };
+    fleet.run(3 * STEADY_MS);
+    assert_eq!(away(&fleet), 0);
+    fleet.set([0, 2, 4, 6], State::Frozen);
+    assert_eq!((fleet.run(240).cold_moves, away(&fleet)), (0, AGENTS / 2));
+    fleet.set([0, 2, 4, 6], State::Well);
+    fleet.run(STEADY_MS);
+    assert_eq!(away(&fleet), 0);
 }
 
 #[test]

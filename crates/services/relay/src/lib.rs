@@ -21,6 +21,7 @@ use anyhow::Context;
 use meshgate_pki::Credentials;
 use meshgate_store::{Store, StoreArgs};
 use meshgate_telemetry::{Health, MetricsArgs, registry};
+use meshgate_wire::stream::ZoneTag;
 use tokio::sync::mpsc;
 
 use crate::{handshakes::Handshakes, metrics::Metrics, server::Server};
@@ -37,6 +38,9 @@ pub struct Args {
     /// Where agents and API servers reach this relay, by TCP and UDP
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    /// Its zone, as `meshgate zone` names it; the agents of that zone prefer it
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    pub zone: String,
     /// The store to follow.
     #[command(flatten)]
     pub store: StoreArgs,
@@ -66,8 +70,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (arrived, arrivals) = std::sync::mpsc::sync_channel(ARRIVALS_QUEUE_ITEMS);
     let cannot_listen = || format!("cannot listen on {}; choose another --listen", args.listen);
     let handshakes = Handshakes::listen(args.listen, tls).with_context(cannot_listen)?;
-    let (server, waker) = Server::bind(args.listen, feed, arrivals, handshakes.line(), metrics)
-        .with_context(cannot_listen)?;
+    let zone = ZoneTag::of(&args.zone);
+    let (server, waker) =
+        Server::bind(args.listen, zone, feed, arrivals, handshakes.line(), metrics)
+            .with_context(cannot_listen)?;
     args.metrics.serve(registry, health).await?;
 
     let (waker, (stopped, mut why_stopped)) = (Arc::new(waker), mpsc::unbounded_channel());

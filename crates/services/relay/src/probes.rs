@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use meshgate_sync::fanout::{Datagram, Fanout, PeerWatch, Starvation};
 use meshgate_sync::timing::Now;
-use meshgate_wire::stream::RelayProbe;
+use meshgate_wire::stream::{RelayProbe, ZoneTag};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 
@@ -25,11 +25,13 @@ pub(crate) struct ProbePort {
     pub starvation: Starvation,
     pub lacks_api: bool,
     handshakes: Line,
+    zone: ZoneTag,
 }
 
 impl ProbePort {
     pub fn bind(
         address: SocketAddr,
+        zone: ZoneTag,
         registry: &Registry,
         token: Token,
         handshakes: Line,
@@ -39,7 +41,15 @@ impl ProbePort {
         let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         registry.register(&mut socket, token, Interest::READABLE)?;
         let (peers, starvation) = (PeerWatch::new(rand::random()), Starvation::default());
-        Ok(Self { socket, is_readable: false, peers, starvation, lacks_api: false, handshakes })
+        Ok(Self {
+            socket,
+            is_readable: false,
+            peers,
+            starvation,
+            lacks_api: false,
+            handshakes,
+            zone,
+        })
     }
 
     /// Reads some datagrams, and answers the questions among them.
@@ -59,6 +69,7 @@ impl ProbePort {
                 let reply = RelayProbe {
                     lacks_api: self.lacks_api,
                     has_line: self.handshakes.is_long(),
+                    zone: self.zone,
                     ..reply
                 };
                 let _ = self.socket.send_to(&reply.encode(), from);

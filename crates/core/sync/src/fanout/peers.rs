@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use meshgate_model::{Revision, SplitMix};
+use meshgate_model::{Patience, Revision, SplitMix};
 use meshgate_wire::stream::{RelayCall, RelayProbe};
 
-use crate::timing::{CHECK_IN_PAUSE, Now, PEER_LAG, PEER_PROBE_PAUSE};
+use crate::timing::{CHECK_IN_PAUSE, Now, PEER_LAG, PEER_PROBE_PAUSE, PEER_SILENCE};
 
 /// Beyond this many, the peer that was listed longest ago is forgotten.
 const MAX_PEERS: usize = 64;
@@ -23,8 +23,11 @@ const MAX_AGENTS: usize = 1 << 17;
 /// An agent is forgotten after two lost probes in a row.
 const AGENT_LIFE: Duration = CHECK_IN_PAUSE.1.saturating_mul(3);
 
-/// A peer that only this relay cannot reach has its agents called no more often than this.
-const MAX_PATIENCE: Duration = Duration::from_secs(8);
+/// A peer that only this relay cannot reach has its agents called no more often than every 8 s.
+const MAX_BACKOFF: u32 = 64;
+
+/// A false call sets hundreds of agents probing, so a late answer is remembered for long.
+const NOISE_HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// A relay that was itself held up for this long accuses nobody: the whole machine may be slow.
 const OWN_STALL: Duration = Duration::from_millis(150);
@@ -52,10 +55,11 @@ struct Peer {
     serves: Revision,
     /// A revision that this relay holds and the peer has not shown, and since when.
     owes: Option<(Revision, Now)>,
-    /// The probes that it has been sent since it began to owe that, or last answered.
-    unanswered: u32,
-    /// How long it may owe one. It doubles with each call in a row.
-    patience: Duration,
+    /// When it was sent the first probe that it has yet to answer.
+    asked_at: Option<Now>,
+    silence: Patience,
+    /// It is given this many times as long. That doubles with each call in a row.
+    backoff: u32,
 }
 
 /// One relay's watch on the others.
@@ -98,8 +102,9 @@ impl PeerWatch {
                 has_agents: self.agents.values().any(|(follows, _)| follows == relay),
                 serves: Revision::ZERO,
                 owes: None,
-                unanswered: 0,
-                patience: PEER_LAG,
+                asked_at: None,
+                silence: Patience::new(PEER_SILENCE, NOISE_HALF_LIFE, now),
+                backoff: 1,
             };
             self.peers.entry(*relay).or_insert_with(new).listed_at = now;
         }
@@ -119,10 +124,12 @@ impl PeerWatch {
                 self.agents.insert(from, (relay, now));
             }
         } else if let Some(peer) = self.peers.values_mut().find(|peer| peer.nonce == probe.nonce) {
-            peer.unanswered = 0;
+            if let Some(asked_at) = peer.asked_at.take() {
+                peer.silence.note(now.saturating_sub(asked_at), now);
+            }
             peer.serves = if probe.is_starved { Revision::ZERO } else { probe.revision };
             if peer.owes.take_if(|(revision, _)| probe.can_serve(*revision)).is_some() {
-                peer.patience = PEER_LAG;
+                peer.backoff = 1;
             }
         }
     }
@@ -147,15 +154,14 @@ impl PeerWatch {
             if !is_behind {
                 continue;
             }
-            if peer.owes.is_none() {
-                peer.unanswered = 0;
-            }
             // Time in which this relay could not ask is not the peer's.
             let missed = gap.saturating_sub(2 * PEER_PROBE_PAUSE);
             peer.owes.iter_mut().for_each(|(_, since)| *since += missed);
             let (revision, since) = *peer.owes.get_or_insert((held, now));
-            if now + peer.unanswered * PEER_PROBE_PAUSE < since + peer.patience {
-                peer.unanswered += 1;
+            peer.asked_at.iter_mut().for_each(|at| *at += missed);
+            let silent_since = since.max(*peer.asked_at.get_or_insert(now));
+            let is_silent = silent_since + peer.backoff * peer.silence.at(now) <= now;
+            if !is_silent && now < since + peer.backoff * PEER_LAG {
                 let probe = RelayProbe { nonce: peer.nonce, ..RelayProbe::default() };
                 self.outbox.push_front((relay, Datagram::Probe(probe)));
                 continue;
@@ -165,7 +171,7 @@ impl PeerWatch {
             let call = Datagram::Call(RelayCall { relay, revision });
             self.outbox.extend(agents.map(|(agent, _)| (agent, call)));
             (peer.has_agents, peer.owes) = (false, None);
-            peer.patience = MAX_PATIENCE.min(2 * peer.patience);
+            peer.backoff = MAX_BACKOFF.min(2 * peer.backoff);
         }
     }
 

@@ -15,6 +15,7 @@ mod probes;
 mod rivals;
 mod selector;
 mod starved;
+mod zones;
 
 pub use copy::{LogCopy, LogEnd, Step};
 pub use detour::{CARRY_AFTER, Detour, Dial};

@@ -14,21 +14,18 @@
 use std::time::Duration;
 
 use meshgate_model::{Revision, SplitMix, TokenBucket};
-use meshgate_wire::stream::RelayProbe;
+use meshgate_wire::stream::{RelayProbe, ZoneTag};
 
 use super::{
     attempts::Attempts,
     last_resort::{LATE, LastResort, Lateness},
     probes::Probes,
     starved::Starved,
+    zones::{PREFERRED_RELAYS, Zones},
 };
 use crate::timing::{
     CALL_GRACE, CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
 };
-
-/// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
-/// eight relays fail, one in seven of their agents then needs a handshake.
-const PREFERRED_RELAYS: usize = 3;
 
 /// The first round asks more than half of the relays, so that losing half hides no good one. The second asks all.
 const WIDE_ROUNDS: u32 = 2;
@@ -116,8 +113,9 @@ impl Link {
 /// An agent's choice of relay.
 #[derive(Debug)]
 pub struct RelaySelector {
-    /// The relays, most preferred first. Each agent has its own order, which spreads the load.
+    /// The relays, most preferred first.
     order: Vec<usize>,
+    zones: Zones,
     random: SplitMix,
     link: Option<Link>,
     standbys: Vec<usize>,
@@ -158,9 +156,12 @@ pub struct RelaySelector {
 impl RelaySelector {
     /// For a list of this many relays. The seed should differ between agents.
     pub fn new(relays: usize, seed: u64) -> Self {
-        let mut selector = Self {
-            order: (0..relays).collect(),
-            random: SplitMix::new(seed),
+        let mut random = SplitMix::new(seed);
+        let zones = Zones::new(relays, &mut random);
+        Self {
+            order: zones.order(),
+            zones,
+            random,
             link: None,
             standbys: Vec::new(),
             unready: Vec::new(),
@@ -183,12 +184,14 @@ impl RelaySelector {
             awaited: None,
             hold_downs: [Now::ZERO; 2],
             actions: Vec::new(),
-        };
-        for last in (1..relays).rev() {
-            let other = selector.random.next_u64() % (last as u64 + 1);
-            selector.order.swap(last, other as usize);
         }
-        selector
+    }
+
+    /// The agent's own zone, whose relays it prefers.
+    pub fn set_zone(&mut self, zone: ZoneTag) {
+        if std::mem::replace(&mut self.zones.own, zone) != zone {
+            (self.order, self.next_check_in) = (self.zones.order(), Now::ZERO);
+        }
     }
 
     /// The relay in use.
@@ -323,6 +326,9 @@ impl RelaySelector {
         let relay = self.probes.note(probe);
         relay.filter(|_| !is_well(probe)).into_iter().for_each(|it| self.last_resort.excuse(it));
         let Some(relay) = relay else { return };
+        if self.zones.of_relays[relay].replace(probe.zone) != Some(probe.zone) {
+            self.order = self.zones.order();
+        }
         let is_late = self.patient_until + SILENCE <= now;
         if is_late && self.starved.has(relay) && is_well(probe) {
             self.attempts.recovered(relay, now);
@@ -448,6 +454,7 @@ impl RelaySelector {
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
         let mut asked: Vec<_> = self.order.iter().copied().cycle().skip(skip).take(count).collect();
         asked.extend(self.preferred().chain(self.relay()).chain(self.fresher.map(|it| it.0)));
+        asked.extend(self.zones.unknown());
         asked.sort_unstable();
         asked.dedup();
         self.rounds += u32::from(!self.is_healthy(now));

@@ -17,7 +17,7 @@ pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warn
 pub use control::{FromApi, HostLag, MAX_AGENTS_AHEAD, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES, Starts};
 pub use id_set::IdSet;
-pub use probe::{RelayCall, RelayProbe};
+pub use probe::{RelayCall, RelayProbe, ZoneTag};
 pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 
 /// The longest message from a relay, which is all that its length can say. Only an agent that

@@ -7,10 +7,23 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use meshgate_model::Revision;
+use sha2::{Digest, Sha256};
 
 const PROBE_MAGIC: [u8; 4] = *b"MGB2";
 const CALL_MAGIC: [u8; 4] = *b"MGC1";
 const ADDRESS_BYTES: usize = 18;
+
+/// Stands for the name of a zone. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ZoneTag([u8; 8]);
+
+impl ZoneTag {
+    /// An empty name is no zone.
+    pub fn of(name: &str) -> Self {
+        let digest = Sha256::digest(name);
+        digest.first_chunk().filter(|_| !name.is_empty()).copied().map(Self).unwrap_or_default()
+    }
+}
 
 /// A question to a relay, or its reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +43,8 @@ pub struct RelayProbe {
     /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
     /// relay falls behind.
     pub follows: Option<SocketAddr>,
+    /// In a reply: the relay's. It lies where a question has `follows`, with a port of 0, so release 0.4.0 ignores it.
+    pub zone: ZoneTag,
 }
 
 impl RelayProbe {
@@ -46,13 +61,14 @@ impl RelayProbe {
     /// The datagram.
     pub fn encode(&self) -> Vec<u8> {
         let flags = [self.has_line, self.lacks_api, self.is_starved];
+        let zone = || [&self.zone.0[..], &[0; ADDRESS_BYTES - size_of::<ZoneTag>()]].concat();
         [
             &PROBE_MAGIC[..],
             &self.nonce.to_le_bytes(),
             &self.revision.0.to_le_bytes(),
             &self.stale_ms.to_le_bytes(),
             &[flags.into_iter().fold(0, |byte, flag| byte << 1 | u8::from(flag))],
-            &self.follows.map_or(vec![0; ADDRESS_BYTES], encode_address),
+            &self.follows.map_or_else(zone, encode_address),
         ]
         .concat()
     }
@@ -63,6 +79,8 @@ impl RelayProbe {
         let (revision, rest) = rest.split_first_chunk()?;
         let (stale_ms, rest) = rest.split_first_chunk()?;
         let (flags, rest) = rest.split_first()?;
+        let follows = Some(decode_address(rest)?).filter(|address| address.port() != 0);
+        let zone = rest.first_chunk().filter(|_| follows.is_none()).copied().map(ZoneTag);
         Some(Self {
             nonce: u64::from_le_bytes(*nonce),
             revision: Revision(u64::from_le_bytes(*revision)),
@@ -70,7 +88,8 @@ impl RelayProbe {
             is_starved: flags & 1 != 0,
             lacks_api: flags & 2 != 0,
             has_line: flags & 4 != 0,
-            follows: Some(decode_address(rest)?).filter(|address| address.port() != 0),
+            follows,
+            zone: zone.unwrap_or_default(),
         })
     }
 }
@@ -127,7 +146,8 @@ mod tests {
             assert_eq!(RelayCall::decode(&call.encode()), Some(call));
             assert!(call.encode().len() <= question.encode().len());
         }
-        let reply = RelayProbe { is_starved: true, has_line: true, ..RelayProbe::default() };
+        let zone = ZoneTag::of("east");
+        let reply = RelayProbe { is_starved: true, has_line: true, zone, ..RelayProbe::default() };
         assert_eq!(RelayProbe::decode(&reply.encode()), Some(reply));
     }
 }

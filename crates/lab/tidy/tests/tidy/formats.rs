@@ -172,6 +172,7 @@ fn what_has_no_schema_never_changes() {
         lacks_api: false,
         has_line: false,
         follows: Some(relay),
+        zone: Default::default(),
     }
     .encode();
     let call = RelayCall { relay, revision: Revision(3) }.encode();
