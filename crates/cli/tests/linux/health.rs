@@ -22,7 +22,7 @@ const FAR_SERVER: (Ipv4Addr, u16) = (Ipv4Addr::new(192, 0, 2, 9), 7);
 const PACKET_GAP: Duration = Duration::from_millis(10);
 
 /// Its name; commands that cause and end it, with `#` for the gateway's number; what `/healthz` says.
-const FAULTS: [(&str, &str, &str, &str); 5] = [
+const FAULTS: [(&str, &str, &str, &str); 7] = [
     (
         "the default route is deleted",
         "ip route delete default table 10#",
@@ -49,6 +49,19 @@ const FAULTS: [(&str, &str, &str, &str); 5] = [
         "ip -n BORDER link set down# arp on; ip -n BORDER address add 100.64.#.2/24 dev down#
          ip netns exec BORDER nft flush set ip faults dead",
         "does not answer ARP",
+    ),
+    (
+        "an IPv6 next hop is dead",
+        "echo 0 > /proc/sys/net/ipv6/conf/up#/disable_ipv6
+         ip -4 route replace default via inet6 fe80::99 dev up# table 10#",
+        "ip route replace default via 100.64.#.2 table 10#",
+        "fe80::99 does not answer",
+    ),
+    (
+        "one next hop of two is dead",
+        "ip route replace default table 10# nexthop via 100.64.#.2 weight 200 nexthop via 100.64.#.99",
+        "ip route replace default via 100.64.#.2 table 10#",
+        "99 does not answer ARP",
     ),
     (
         "forwarding is off",

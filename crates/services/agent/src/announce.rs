@@ -15,7 +15,6 @@ use std::{
 
 use anyhow::{Context, bail};
 use clap::Parser;
-use ipnet::IpNet;
 use meshgate_wire::admin::{Answer, Routes};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tracing::level_filters::LevelFilter;
@@ -58,7 +57,7 @@ pub fn announce(args: &AnnounceArgs) -> anyhow::Result<Infallible> {
         format!("cannot make the device {DEVICE}; that takes CAP_NET_ADMIN and /dev/net/tun, and only one process can have it")
     })?;
     let kernel = Kernel::open().context("cannot reach the kernel's routes")?;
-    let mut table = Table { kernel, routes: BTreeSet::new() };
+    let table = Table { kernel };
     let mut agent = Agent { path: &args.admin_socket, stream: None, answer: None };
     let (mut watch, mut logged) = (Watch::default(), None);
     let (watchdog, systemd) = (UnixDatagram::unbound()?, std::env::var_os("NOTIFY_SOCKET"));
@@ -161,36 +160,37 @@ impl Agent<'_> {
 
 struct Table {
     kernel: Kernel,
-    /// Each prefix with its metric.
-    routes: BTreeSet<(IpNet, u32)>,
 }
 
 impl Table {
+    /// It compares with what the kernel has, so a route that another program removes comes back.
     /// It adds before it removes, so a change of the MED withdraws nothing.
-    fn set(&mut self, Routes { prefixes, med }: &Routes) -> anyhow::Result<()> {
+    fn set(&self, Routes { prefixes, med }: &Routes) -> anyhow::Result<()> {
         let link = self.kernel.link_named(DEVICE).context("its device has been deleted")?;
         if !link.is_up {
-            self.routes.clear();
             self.kernel.set_up(link.index)?;
         }
+        // Listing a table that has never had a route is an error.
+        let found = self.kernel.bgp_routes(link.index).unwrap_or_default();
         let wanted = BTreeSet::from_iter(prefixes.iter().map(|&it| (it, METRIC_BASE + med)));
-        for &route in wanted.difference(&self.routes) {
+        for &route in wanted.difference(&found) {
             // A machine without IPv6 must still announce IPv4.
             if let Err(error) = self.kernel.set_bgp_route(route, link.index, true) {
                 tracing::error!(%error, "cannot announce {}", route.0);
             }
         }
-        for &route in self.routes.difference(&wanted) {
+        for &route in found.difference(&wanted) {
             // It fails if the route is gone already.
             _ = self.kernel.set_bgp_route(route, link.index, false);
         }
-        self.routes = wanted;
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ipnet::IpNet;
+
     use super::*;
 
     #[test]

@@ -158,6 +158,12 @@ fn the_border_router_leaves_a_gateway_that_is_frozen_unwatched_or_cut_off() {
     site.await_next_hops(&[0, 2]);
     site.gateways[1].start_announcer();
 
+    site.await_next_hops(&[0, 1, 2]);
+    let table = || site.gateways[1].machine.run("ip route show table 77");
+    let before = table();
+    site.gateways[1].machine.run("ip route flush table 77");
+    eventually("routes that another program has removed are back", || table() == before);
+
     // The link keeps its carrier, and BGP's own timer outlasts the test's patience.
     eventually("BFD is up", || site.vtysh("show bfd peers brief").matches(" up").count() == 6);
     site.cloud.internet.run("ip link set gw2 nomaster");

@@ -100,9 +100,8 @@ pub fn copy_to_second_gateway(
         && (flow.proto.is_stream() || !flow.is_short_service())
         && !flow.is_from_last_life();
     let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
-    let (usual, all) = (gateways.peek(host.now)?, &host.config.fleet.gateways);
-    let second = all.range(usual.id..).chain(all).find(|(id, _)| **id != usual.id);
-    let second = second.map(|(&id, &tunnel)| HostRef { id, tunnel });
+    let usual = gateways.peek(host.now)?;
+    let second = host.config.fleet.second_gateway(usual.id);
     let usual = (is_first_answer && flow.proto.is_stream()).then_some(usual);
     let local = host.ports.get(flow.port_index)?;
     let (port, Stamp { life, term }) = (local.id(), local.stamp(flow));

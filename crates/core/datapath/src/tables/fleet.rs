@@ -53,6 +53,15 @@ impl Fleet {
         self.founders = self.gateways.keys().filter(|id| id.is_founders()).count();
     }
 
+    /// The gateway that records a copy of the streams which `usual` carries: the next one of another zone, if there is one.
+    pub fn second_gateway(&self, usual: HostId) -> Option<HostRef> {
+        let zone = |gateway| self.traits.get(gateway).map(|(zone, _)| zone);
+        let in_turn = self.gateways.range(usual..).chain(&self.gateways);
+        let mut others = in_turn.filter(|(id, _)| **id != usual);
+        let apart = others.clone().find(|(id, _)| zone(*id) != zone(&usual));
+        apart.or_else(|| others.next()).map(|(&id, &tunnel)| HostRef { id, tunnel })
+    }
+
     /// The lower, the more this host prefers that gateway.
     pub fn rank(&self, gateway: HostId) -> u8 {
         self.traits.get(&gateway).map_or(0, |(zone, is_drained)| {
@@ -91,5 +100,27 @@ impl Hosts {
     pub fn get(&self, slot: Slot) -> HostRef {
         let &(id, tunnel) = self.0.at(slot);
         HostRef { id, tunnel }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_is_copied_to_another_zone_if_there_is_one() {
+        for (zones, seconds) in [
+            (["east", "east", "west"], [2, 2, 0]),
+            (["east", "west", "north"], [1, 2, 0]),
+            (["", "", ""], [1, 2, 0]),
+        ] {
+            let mut fleet = Fleet::default();
+            for (id, zone) in (0..).map(HostId).zip(zones) {
+                fleet.gateways.insert(id, ([192, 0, 2, 1], 1).into());
+                fleet.traits.insert(id, (zone.into(), false));
+            }
+            let second = |usual| fleet.second_gateway(HostId(usual)).unwrap().id.0;
+            assert_eq!([0, 1, 2].map(second), seconds, "{zones:?}");
+        }
     }
 }

@@ -15,8 +15,8 @@ use netlink_packet_route::{
         NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
     },
     route::{
-        RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope,
-        RouteType,
+        RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteNextHopFlags,
+        RouteProtocol, RouteScope, RouteType, RouteVia,
     },
 };
 use netlink_sys::{Socket, SocketAddr, protocols::NETLINK_ROUTE};
@@ -62,13 +62,12 @@ pub struct Link {
 #[derive(Clone, Copy, Debug)]
 pub struct Route {
     pub link: u32,
-    /// `None` if the destination is on the link, or the next hop is of the other version of IP.
+    /// `None` if the destination is on the link.
     pub next_hop: Option<IpAddr>,
-    pub is_on_link: bool,
 }
 
 /// A machine on a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Neighbour {
     pub link: u32,
     pub address: IpAddr,
@@ -128,7 +127,36 @@ impl Kernel {
     /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
     /// that source address and link. The latter also fails if forwarding is off, or the reverse path filter would drop the packet.
     pub fn route(&self, to: impl Into<IpAddr>, from: Option<(IpAddr, u32)>) -> Option<Route> {
-        let (mut request, to) = (RouteMessage::default(), to.into());
+        let reply = self.look_up(to.into(), from, RouteFlags::empty())?;
+        let link = reply.attributes.iter().find_map(|attribute| match attribute {
+            RouteAttribute::Oif(index) => Some(*index),
+            _ => None,
+        })?;
+        Some(Route { link, next_hop: next_hop(&reply.attributes) })
+    }
+
+    /// The same, but every way that such a packet may take: a route with several next hops deals the flows out.
+    pub fn routes(&self, to: IpAddr, from: Option<(IpAddr, u32)>) -> Vec<Route> {
+        let Some(one) = self.route(to, from) else { return Vec::new() };
+        let entry = self.look_up(to, from, RouteFlags::FibMatch);
+        let hops = entry.into_iter().flat_map(|it| it.attributes).find_map(|it| match it {
+            RouteAttribute::MultiPath(hops) => Some(hops),
+            _ => None,
+        });
+        let Some(hops) = hops else { return vec![one] };
+        let used = hops.iter().filter(|hop| !hop.flags.contains(RouteNextHopFlags::Dead));
+        used.map(|hop| Route { link: hop.interface_index, next_hop: next_hop(&hop.attributes) })
+            .collect()
+    }
+
+    fn look_up(
+        &self,
+        to: IpAddr,
+        from: Option<(IpAddr, u32)>,
+        flags: RouteFlags,
+    ) -> Option<RouteMessage> {
+        let mut request = RouteMessage::default();
+        request.header.flags = flags;
         (request.header.address_family, request.header.destination_prefix_length) =
             if to.is_ipv4() { (AddressFamily::Inet, 32) } else { (AddressFamily::Inet6, 128) };
         request.attributes.push(RouteAttribute::Destination(to.into()));
@@ -137,28 +165,10 @@ impl Kernel {
             let source = RouteAttribute::Source(source.into());
             request.attributes.extend([source, RouteAttribute::Iif(link)]);
         }
-        let Message::NewRoute(reply) = self.ask(Message::GetRoute(request), 0)? else {
-            return None;
-        };
-        let (mut link, mut next_hop, mut is_on_link) = (None, None, true);
-        for attribute in reply.attributes {
-            match attribute {
-                RouteAttribute::Oif(index) => link = Some(index),
-                RouteAttribute::Gateway(RouteAddress::Inet(address)) => {
-                    next_hop = Some(address.into())
-                }
-                RouteAttribute::Gateway(RouteAddress::Inet6(address)) => {
-                    next_hop = Some(address.into())
-                }
-                RouteAttribute::Via(_) | RouteAttribute::Gateway(_) => is_on_link = false,
-                _ => {}
-            }
+        match self.ask(Message::GetRoute(request), 0)? {
+            Message::NewRoute(reply) if reply.header.kind == RouteType::Unicast => Some(reply),
+            _ => None,
         }
-        link.filter(|_| reply.header.kind == RouteType::Unicast).map(|link| Route {
-            link,
-            next_hop,
-            is_on_link: is_on_link && next_hop.is_none(),
-        })
     }
 
     pub fn set_own_route(&self, prefix: IpNet, route: OwnRoute) -> io::Result<()> {
@@ -204,21 +214,16 @@ impl Kernel {
 
     /// The prefixes that have an [`OwnRoute`].
     pub fn own_routes(&self) -> Option<BTreeSet<IpNet>> {
-        let mut request = RouteMessage::default();
-        request.header.protocol = OWN_PROTOCOL;
-        let mut all = BTreeSet::new();
-        dump(Message::GetRoute(request), |reply| {
-            let Message::NewRoute(RouteMessage { header, attributes, .. }) = reply else { return };
-            for attribute in attributes.into_iter().filter(|_| header.protocol == OWN_PROTOCOL) {
-                let address = match attribute {
-                    RouteAttribute::Destination(RouteAddress::Inet(address)) => address.into(),
-                    RouteAttribute::Destination(RouteAddress::Inet6(address)) => address.into(),
-                    _ => continue,
-                };
-                all.extend(IpNet::new(address, header.destination_prefix_length));
-            }
-        })?;
-        Some(all)
+        let wanted = RouteHeader { protocol: OWN_PROTOCOL, ..RouteHeader::default() };
+        let routes = list_routes(wanted, |it| it.header.protocol == OWN_PROTOCOL)?;
+        Some(routes.into_iter().map(|(prefix, _)| prefix).collect())
+    }
+
+    /// The routes of [`BGP_TABLE`] that lead to this link, each with its metric.
+    pub fn bgp_routes(&self, link: u32) -> Option<BTreeSet<(IpNet, u32)>> {
+        list_routes(RouteHeader { table: BGP_TABLE, ..RouteHeader::default() }, |it| {
+            it.header.table == BGP_TABLE && it.attributes.contains(&RouteAttribute::Oif(link))
+        })
     }
 
     /// The addresses at which the machine answers on its links, broadcast addresses too. Those of
@@ -368,6 +373,48 @@ pub(super) fn dump(request: Message, mut each: impl FnMut(Message)) -> Option<()
                 _ => return None,
             }
         }
+    }
+}
+
+/// Each as its prefix and metric. The kernel filters by `header`, if it is new enough to.
+fn list_routes(
+    header: RouteHeader,
+    suits: impl Fn(&RouteMessage) -> bool,
+) -> Option<BTreeSet<(IpNet, u32)>> {
+    let (mut request, mut all) = (RouteMessage::default(), BTreeSet::new());
+    request.header = header;
+    dump(Message::GetRoute(request), |reply| {
+        let Message::NewRoute(route) = reply else { return };
+        let (mut address, mut metric) = (None, 0);
+        for attribute in &route.attributes {
+            match attribute {
+                RouteAttribute::Destination(it) => address = ip_of(it),
+                RouteAttribute::Priority(it) => metric = *it,
+                _ => {}
+            }
+        }
+        let prefix =
+            address.and_then(|it| IpNet::new(it, route.header.destination_prefix_length).ok());
+        all.extend(prefix.filter(|_| suits(&route)).map(|prefix| (prefix, metric)));
+    })?;
+    Some(all)
+}
+
+/// It may be of the other version of IP, as with unnumbered BGP.
+fn next_hop(attributes: &[RouteAttribute]) -> Option<IpAddr> {
+    attributes.iter().find_map(|attribute| match attribute {
+        RouteAttribute::Gateway(address) => ip_of(address),
+        RouteAttribute::Via(RouteVia::Inet(address)) => Some((*address).into()),
+        RouteAttribute::Via(RouteVia::Inet6(address)) => Some((*address).into()),
+        _ => None,
+    })
+}
+
+fn ip_of(address: &RouteAddress) -> Option<IpAddr> {
+    match *address {
+        RouteAddress::Inet(address) => Some(address.into()),
+        RouteAddress::Inet6(address) => Some(address.into()),
+        _ => None,
     }
 }
 

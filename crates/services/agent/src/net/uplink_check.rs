@@ -4,7 +4,7 @@
 //! requests and neighbour solicitations to the next hops. The same thread keeps the routes of the public addresses.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::{Arc, Mutex, PoisonError},
@@ -78,8 +78,8 @@ impl UplinkCheck {
             rounds_without_route: 0,
             way_in: WayIn::default(),
             own_addresses: Vec::new(),
-            next_hop: NextHop::default(),
-            ipv6_next_hop: NextHop::default(),
+            next_hops: NextHops::default(),
+            ipv6_next_hops: NextHops::default(),
         };
         let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
         let handle = Self(Arc::clone(&shared));
@@ -119,8 +119,8 @@ struct Checker {
     rounds_without_route: u32,
     way_in: WayIn,
     own_addresses: Vec<IpAddr>,
-    next_hop: NextHop,
-    ipv6_next_hop: NextHop,
+    next_hops: NextHops,
+    ipv6_next_hops: NextHops,
 }
 
 impl Checker {
@@ -159,11 +159,8 @@ impl Checker {
             );
         }
         match way_to(&self.kernel, IPV6_INTERNET.into(), Some(from), tun) {
-            Ok(Some(hop)) if !self.ipv6_next_hop.answers(&self.kernel, hop) => Some(format!(
-                "its next hop {} does not answer neighbour solicitations",
-                hop.address
-            )),
-            way => way.err(),
+            Ok(hops) => self.ipv6_next_hops.complaint(&self.kernel, &hops),
+            Err(why) => Some(why),
         }
     }
 
@@ -176,11 +173,10 @@ impl Checker {
         match self.find_way_out(tun, coverage, latest) {
             Err(verdict) => {
                 // A link that has just come back may carry nothing yet, so wait for an answer.
-                self.next_hop.misses = MISSES_ALLOWED;
+                self.next_hops.misses.values_mut().for_each(|misses| *misses = MISSES_ALLOWED);
                 verdict
             }
-            Ok(Some(hop)) if !self.next_hop.answers(&self.kernel, hop) => {
-                let why = format!("its next hop {} does not answer ARP", hop.address);
+            Ok(hops) if let Some(why) = self.next_hops.complaint(&self.kernel, &hops) => {
                 (UplinkState::NextHopSilent, why)
             }
             Ok(_) if self.must_reach_targets => (UplinkState::Up, String::new()),
@@ -191,13 +187,13 @@ impl Checker {
         }
     }
 
-    /// The next hop to the outside, if there is one to ask; or why packets cannot pass.
+    /// The next hops to the outside; or why packets cannot pass.
     fn find_way_out(
         &mut self,
         tun: Option<Link>,
         coverage: &Coverage,
         latest: Option<Ipv4Addr>,
-    ) -> Result<Option<Neighbour>, Verdict> {
+    ) -> Result<Vec<Neighbour>, Verdict> {
         let (down, lost) = (|why| (UplinkState::Down, why), |why| (UplinkState::RouteLost, why));
         let tun = tun.ok_or_else(|| down(format!("the TUN device {} is down", self.tun)))?;
         if let Some(public) = coverage.unrouted {
@@ -211,7 +207,7 @@ impl Checker {
         let by_targets = first_ok(self.targets.iter().map(|&to| way_to(&self.kernel, to)));
         self.must_reach_targets |= matches!(by_targets, Some(Ok(_)));
         if self.must_reach_targets {
-            return by_targets.unwrap_or(Ok(None));
+            return by_targets.unwrap_or(Ok(Vec::new()));
         }
         let is_new = |to: &Ipv4Addr| !self.destinations.contains(to);
         let latest = latest.filter(is_new);
@@ -227,7 +223,8 @@ impl Checker {
         if self.rounds_without_route > ROUNDS_TO_FORGET {
             (self.destinations, self.rounds_without_route) = Default::default();
         }
-        first_ok(self.destinations.iter().map(|&to| way_to(&self.kernel, to))).unwrap_or(Ok(None))
+        first_ok(self.destinations.iter().map(|&to| way_to(&self.kernel, to)))
+            .unwrap_or(Ok(Vec::new()))
     }
 }
 
@@ -236,17 +233,23 @@ fn way_to(
     to: IpAddr,
     from: Option<(IpAddr, u32)>,
     tun: &Link,
-) -> Result<Option<Neighbour>, String> {
-    let Some(route) = kernel.route(to, from).filter(|route| route.link != tun.index) else {
+) -> Result<Vec<Neighbour>, String> {
+    let routes = kernel.routes(to, from);
+    if routes.iter().all(|route| route.link == tun.index) {
         let tun = &tun.name;
         return Err(format!(
             "the kernel has no route to the outside (such as to {to}), or does not forward from {tun}"
         ));
-    };
-    match kernel.link(route.link) {
-        Some(link) if !link.has_carrier => Err(format!("{} has no carrier", link.name)),
-        _ => Ok(route.next_hop.map(|address| Neighbour { link: route.link, address })),
     }
+    if let Some(link) =
+        routes.iter().filter_map(|it| kernel.link(it.link)).find(|it| !it.has_carrier)
+    {
+        return Err(format!("{} has no carrier", link.name));
+    }
+    Ok(routes
+        .iter()
+        .filter_map(|it| Some(Neighbour { link: it.link, address: it.next_hop? }))
+        .collect())
 }
 
 /// The first success, or else the first failure.
@@ -257,28 +260,34 @@ fn first_ok<T, E>(mut results: impl Iterator<Item = Result<T, E>>) -> Option<Res
 
 /// Left alone, the kernel takes up to a minute to notice that a neighbour is gone.
 #[derive(Default)]
-struct NextHop {
-    neighbour: Option<Neighbour>,
-    misses: u32,
+struct NextHops {
+    misses: BTreeMap<Neighbour, u32>,
 }
 
-impl NextHop {
+impl NextHops {
+    /// Names one that is silent. It would lose its share of the flows.
+    fn complaint(&mut self, kernel: &Kernel, hops: &[Neighbour]) -> Option<String> {
+        self.misses.retain(|known, _| hops.contains(known));
+        let silent = Vec::from_iter(hops.iter().filter(|&&hop| !self.answers(kernel, hop)));
+        let address = silent.first()?.address;
+        let question = if address.is_ipv4() { "ARP" } else { "neighbour solicitations" };
+        Some(format!("its next hop {address} does not answer {question}"))
+    }
+
     /// Looks whether the last request was answered, and sends the next.
     fn answers(&mut self, kernel: &Kernel, neighbour: Neighbour) -> bool {
         use NeighbourState::{Delay, Noarp, Permanent, Probe, Reachable, Stale};
-        if self.neighbour.replace(neighbour) != Some(neighbour) {
-            self.misses = 0;
-        }
+        let misses = self.misses.entry(neighbour).or_default();
         let state = kernel.neighbour_state(neighbour);
         let has_answered = matches!(state, Some(Reachable | Permanent | Noarp));
-        self.misses = if has_answered { 0 } else { self.misses.saturating_add(1) };
+        *misses = if has_answered { 0 } else { misses.saturating_add(1) };
         match state {
             Some(Permanent | Noarp) => {}
             // After that the kernel is left to give up and broadcast, in case the MAC has changed.
-            Some(Probe) if self.misses >= MISSES_ALLOWED => {}
+            Some(Probe) if *misses >= MISSES_ALLOWED => {}
             Some(Reachable | Stale | Delay | Probe) => kernel.probe(neighbour),
             _ => kernel.resolve(neighbour),
         }
-        self.misses < MISSES_ALLOWED
+        *misses < MISSES_ALLOWED
     }
 }

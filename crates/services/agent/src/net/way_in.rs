@@ -121,7 +121,7 @@ impl Lookup<'_> {
         match self.links.entry(route.link).or_insert_with(|| self.kernel.link(route.link)) {
             Some(Link { is_tun: true, has_carrier: true, .. }) => Way::In,
             Some(Link { is_tun: true, .. }) => Way::Unread,
-            _ if route.is_on_link => Way::OnLink,
+            _ if route.next_hop.is_none() => Way::OnLink,
             _ => Way::Elsewhere,
         }
     }
