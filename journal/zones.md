@@ -1,0 +1,43 @@
+# Zones
+
+**The problem.** A zone was only a preference of hosts for gateways. Hosts drew their relays from all zones, so a lost zone took a third of the *other* zones' hosts from their relays,
+and that was noticed only after the store's election. The API showed one zone, and the benchmark had none.
+
+## In the benchmark
+
+`target = "zone"` is two faults that begin together: one on the zone's agents, and one on its share of the control plane. So the oracle needed no new excuse.
+The store's members are dealt to the zones when the fault begins, so that the leader is always lost. Moving the leadership beforehand would have counted as an election.
+
+With a third of the hosts gone and eight probes for each change, nearly every change would have needed a dead host. So the planner schedules around the zone, as Nova does.
+A relaunch is a deletion and a boot with the same addresses. Nova would bind the same port again, which the benchmark cannot yet judge.
+The lost VMs go on calling, which real ones would not, and a killed process resets its connections, which a machine without power does not. The pause is the nearer of the two faults.
+
+## How a relay's zone reaches an agent
+
+| option | why not |
+|---|---|
+| in the agent's list of relays | every installer would have to carry it, and a change would need all lists rewritten |
+| in the store | relays are not enrolled, and an agent needs no store to choose one |
+| **in the reply to a probe** | chosen. Eight bytes of a digest lie in a field that replies left empty, and that 0.4.0 reads as absent |
+
+The agent knows its own zone only from its config. So it first follows any relay, and goes home over a standby stream 3 to 10 s later.
+Its last standby stream leads to another zone: in memory, all four relays of a zone then fail without one handshake.
+
+**API servers and relays do not prefer their zone's member of the store.** Every write passes the leader, so a nearer follower only adds a hop, and its disk to each watch.
+An API server must hear every relay in any case.
+
+## The record of NAT
+
+A stream's copy went to the gateway with the next id, which may be in the same zone. It now goes to another zone. So an *open* stream outlasts its host together with its zone's gateways.
+
+**New flows of datagrams still wait beside a dead gateway,** for up to 193 s on a host that has lost its tables. [K37](bugs/0.3.0/K37-stream-beside-a-dead-gateway.md) has the reason:
+a flow that only the dead gateway saw looks like one that opens now. These ways round it were worked out, and none was built.
+
+| option | what it costs |
+|---|---|
+| A flow's first datagram waits until gateways of two zones have confirmed it, and its timer restarts only on two confirmations. A host then needs the reports of all zones but one. | It is exact. Each DNS query waits a round trip between zones and takes twice the tunnel packets. With only one zone's gateways left, all new UDP stops, where today it goes on. It needs a field in the flow's record, and a model with more than one gateway. |
+| An unanswered flow's datagrams go by way of a second gateway, so that the answer proves both records. | No wait, but the same stop, and a host must track two gateways' health. A copy that later renewals fail to reach still expires unnoticed. |
+| The public port is a keyed hash of the socket and its server, so that it can be found again. | After a collision it cannot, and the answer would reach another socket. |
+| DNS alone opens at once, from the fresh range. | A query that is repeated after the loss leaves by a second port. Resolvers do not mind, but promise 3 forbids it. |
+
+The first is the one to build, for clouds with three zones or more.
