@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -43,8 +44,7 @@ impl LogFile {
     }
 
     pub fn read(&self) -> io::Result<Vec<u8>> {
-        let mut contents = vec![0; self.end.bytes];
-        self.file.read_exact_at(&mut contents, 0).map(|()| contents)
+        read_span(&self.file, 0..self.end.bytes)
     }
 
     pub fn append(&mut self, record: &[u8], revision: Revision) -> io::Result<()> {
@@ -78,6 +78,11 @@ impl LogFile {
             (self.file, self.retry_at) = (Arc::new(file), None);
         }
     }
+}
+
+pub(super) fn read_span(file: &File, span: Range<usize>) -> io::Result<Vec<u8>> {
+    let mut contents = vec![0; span.len()];
+    file.read_exact_at(&mut contents, span.start as u64).map(|()| contents)
 }
 
 /// Puts `contents` at `path`, or else in memory. A file that stays behind is refused by the rollback
