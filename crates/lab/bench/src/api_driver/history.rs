@@ -18,6 +18,8 @@ use super::{ApiDriver, digests::StoredTables, expected::Resource, writer::id_of}
 
 /// The store may still be recovering from a fault that lasted to the end.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// A server ends a page by itself at a size that half a million ports reach.
+const OBJECTS_PER_PAGE: usize = 50_000;
 /// Each collection, and what is read of its objects besides their ids and descriptions.
 const COMPARED: [(&str, &str); 7] = [
     ("networks", "name"),
@@ -99,11 +101,21 @@ impl ApiDriver {
         for (collection, fields) in COMPARED {
             let fields = fields.split(' ').collect::<Vec<_>>().join("&fields=");
             let path = format!("/v2.0/{collection}?fields=id&fields=description&fields={fields}");
-            let reply = client.settle(0, &Request::get(path), TIMEOUT).await.into_result()?;
-            for object in reply.json::<BTreeMap<String, Vec<Value>>>()?.into_values().flatten() {
-                let resource = id_of(&object).and_then(|id| resources.get(&id).copied());
-                self.note_listed(&object, resource, &mut listing);
-                stored.note(collection, &object);
+            let mut marker = Some(String::new());
+            while let Some(from) = marker {
+                let request = Request::get(format!("{path}&limit={OBJECTS_PER_PAGE}{from}"));
+                let page: Value =
+                    client.settle(0, &request, TIMEOUT).await.into_result()?.json()?;
+                let name = collection.replace('-', "_");
+                let objects = list(&page[&name]);
+                for object in objects {
+                    let resource = id_of(object).and_then(|id| resources.get(&id).copied());
+                    self.note_listed(object, resource, &mut listing);
+                    stored.note(collection, object);
+                }
+                let has_more = list(&page[name + "_links"]).iter().any(|it| it["rel"] == "next");
+                let last = objects.last().filter(|_| has_more).and_then(|it| it["id"].as_str());
+                marker = last.map(|id| format!("&marker={id}"));
             }
         }
         Ok(listing)
