@@ -5,7 +5,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"hash/crc32"
 	"iter"
@@ -87,7 +86,7 @@ func (s snapshot) hash(revision int64) (hash uint32, isMalformed bool) {
 			live = s.liveAt(s.compacted)
 		}
 	}
-	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	sum := crc32.New(castagnoli)
 	sum.Write(schema.Key.Name())
 	for at, entry := range s.upTo(revision) {
 		written := mvcc.BytesToRev(at)
@@ -124,17 +123,10 @@ func (s snapshot) liveAt(revision int64) map[string]mvcc.Revision {
 
 // Every put and deletion in order, each as its revision and its encoded KeyValue.
 func (s snapshot) upTo(revision int64) iter.Seq2[[]byte, []byte] {
-	bound := func(main int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: main}, mvcc.NewRevBytes()) }
 	return func(yield func(at, entry []byte) bool) {
-		var last []byte
 		for from, step := int64(0), revision/spans+1; from <= revision; from += step {
-			revisions, entries := s.UnsafeRange(schema.Key, bound(from), bound(min(from+step, revision+1)), 0)
+			revisions, entries := s.between(from, min(from+step, revision+1))
 			for nth, at := range revisions {
-				// Until the next write, etcd's buffer repeats the entries that it has just saved.
-				if bytes.Compare(at, last) <= 0 {
-					continue
-				}
-				last = at
 				if !yield(at, entries[nth]) {
 					return
 				}

@@ -2,7 +2,7 @@
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 // It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
 // when that is a copy (copies.go), takes part in reads of one round trip (reads.go), keeps a tenant's transactions
-// in order (order.go), and tells clients of an election (terms.go).
+// in order (order.go), lists the whole store cheaply (listing.go), and tells clients of an election (terms.go).
 package main
 
 import (
@@ -161,5 +161,6 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	server := v3rpc.Server(etcd, nil, hashFromSnapshot(etcd), options...)
 	serveTestimony(server, etcd)
 	serveTerms(server, etcd)
+	serveListings(server, etcd)
 	return server, serveVitals(server)
 }

@@ -50,12 +50,13 @@ def starts(cluster: Cluster, _: argparse.Namespace) -> bool:
 
 
 def join(cluster: Cluster, args: argparse.Namespace) -> bool:
-    command = ["cargo", "bench", "-q", "-p", "meshgate-cli", "--bench", "join"]
-    subprocess.run([*command, "--no-run"], cwd=ROOT, check=True)
+    command = [args.crowd] if args.crowd else ["cargo", "bench", "-q", "-p", "meshgate-cli", "--bench", "join", "--"]
+    # With no arguments it does nothing, once it is built.
+    subprocess.run(command, cwd=ROOT, check=True)
     every = tenants.Grown.load(cluster).hosts // args.hosts
     with cluster.spare("relay-0") as relay:
         before, words = cpu_s(relay.pid), [cluster.folder / "secret", relay.listen, args.hosts, every]
-        said = subprocess.check_output([*command, "--", *map(str, words)], cwd=ROOT, text=True)
+        said = subprocess.check_output([*command, *map(str, words)], cwd=ROOT, text=True)
         seconds, megabytes, reading, objects = map(float, said.split(","))
         cpu = f"the relay's CPU {cpu_s(relay.pid) - before:.1f} s"
         print(f"{args.hosts} hosts start empty: {seconds:.2f} s; {megabytes:.2f} MB each; {cpu}; {memory_mib(relay.pid)}")
@@ -79,6 +80,7 @@ def main() -> int:
     parser.add_argument("--bin", type=Path, default=ROOT / "bin", help="the programs that this call starts")
     parser.add_argument("--times", type=float, default=10)
     parser.add_argument("--hosts", type=int, default=500)
+    parser.add_argument("--crowd", help="a build of crates/cli/benches/join.rs, to use in place of `cargo bench`")
     parser.add_argument("steps", nargs="+", choices=STEPS, metavar="STEP")
     args = parser.parse_args()
     cluster = Cluster(args.dir.resolve(), args.bin.resolve())

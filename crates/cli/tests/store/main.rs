@@ -9,6 +9,7 @@ mod damage;
 mod disks;
 mod disputes;
 mod identities;
+mod listings;
 mod members;
 mod outages;
 mod reboots;

@@ -3,7 +3,10 @@
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision, tap_number};
-use meshgate_neutron::{Tenant, state::Port};
+use meshgate_neutron::{
+    Tenant,
+    state::{Key, Kind, Port},
+};
 
 use crate::global::GlobalKey;
 
@@ -29,6 +32,18 @@ pub(crate) struct TapNames {
 }
 
 impl TapNames {
+    /// Takes in every port of a store that is being loaded. In order, that takes a fraction of the time.
+    pub fn fill<'a>(&mut self, tenants: impl Iterator<Item = &'a Tenant>) {
+        let mut ports = Vec::new();
+        for tenant in tenants {
+            let ids = tenant.ids(Key::Kind(Kind::Port));
+            ports.extend(ids.map(|id| (tap_number(tenant.uuid(id)), tenant.object_ref(id))));
+        }
+        ports.sort_unstable();
+        self.shared = ports.windows(2).filter(|it| it[0].0 == it[1].0).map(|it| it[0].0).collect();
+        (self.once_shared, self.ports) = (self.shared.clone(), ports.into_iter().collect());
+    }
+
     /// The store has been loaded, with these hosts.
     pub fn on_load(&mut self, revision: Revision, hosts: OrdSet<HostId>) {
         if !(self.once_shared.is_empty() && self.marked.is_empty()) {

@@ -6,6 +6,7 @@
 
 mod commit_times;
 mod handshakes;
+mod loading;
 mod metrics;
 mod probes;
 mod router;
@@ -90,6 +91,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut from_store = store.follow();
     tokio::spawn(async move {
         while let Some(item) = from_store.recv().await {
+            let Ok(item) = loading::prepare(item).await else { break };
             if to_server.send(item).await.is_err() || waker.wake().is_err() {
                 break;
             }

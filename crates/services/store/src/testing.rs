@@ -65,6 +65,11 @@ pub async fn put_head_as_first_release(
     Ok(client.router.retry(txn, Instant::now() + START_TIMEOUT).await.map(drop)?)
 }
 
+/// Everything, read only in the quick way that needs two members to agree. It has no revision.
+pub async fn list(store: &Store) -> anyhow::Result<meshgate_model::Snapshot> {
+    store.client.list().await
+}
+
 /// What a restore would keep of the live store, beside a backup that has this tenant.
 pub async fn read_kept(store: &Store, tenant: TenantId) -> anyhow::Result<Vec<Change>> {
     store.client.read_kept(Epoch(0), &[Change { tenant, ..Change::default() }]).await

@@ -110,6 +110,12 @@ impl Tenant {
         }
     }
 
+    /// From a change that holds all of it.
+    pub fn whole(change: &Change) -> Result<Self, DecodeError> {
+        let mut tenant = Self::new(change.tenant);
+        tenant.apply(change).map(|()| tenant)
+    }
+
     /// Applies a stored change. After an error the tenant is as it was.
     pub fn apply(&mut self, change: &Change) -> Result<(), DecodeError> {
         let decoded = change

@@ -81,10 +81,17 @@ impl Fanout {
 
     /// Replaces the whole copy, after the store's history was lost or restored.
     pub fn reset(&mut self, revision: Revision, tenants: Vec<Change>, now: Now) {
+        let load = |all: Vec<Change>| all.into_iter().map(Into::into).collect();
+        self.replace_catalog(Catalog::from_snapshot(revision, tenants, load), now);
+    }
+
+    /// The same in a moment, with a copy that was made elsewhere. Returns the one that is of no more use, which takes long to drop.
+    pub fn replace_catalog(&mut self, catalog: Catalog, now: Now) -> Catalog {
+        let revision = catalog.revision;
         if revision < self.catalog.revision {
-            return;
+            return catalog;
         }
-        let old = std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants));
+        let old = std::mem::replace(&mut self.catalog, catalog);
         let before = old.revision;
         self.expel_removed();
         if before.epoch() < revision.epoch() {
@@ -98,6 +105,7 @@ impl Fanout {
             self.subscribe(stream, Backlog::new(before, now), now);
         }
         self.admit_waiting(now);
+        old
     }
 
     pub(super) fn admit_waiting(&mut self, now: Now) {

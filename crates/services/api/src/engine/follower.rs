@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::Context;
 use meshgate_model::{HostId, Revision};
-use meshgate_store::Feed;
+use meshgate_neutron::Tenant;
+use meshgate_store::{Feed, side_by_side};
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
 use meshgate_writer::{RelayState, Seen, StoreCache};
@@ -142,9 +143,16 @@ impl Follower {
         let now = self.engine.now();
         match item {
             Feed::Reset(snapshot) => {
-                self.cache.reset(&snapshot, now)?;
+                let changes = Vec::from_iter(&snapshot.tenants);
+                let built = side_by_side(changes, |it| it.records.len(), Tenant::whole);
+                self.cache.reset_to(
+                    &snapshot,
+                    built.into_iter().collect::<Result<_, _>>()?,
+                    now,
+                )?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
+                thread::Builder::new().spawn(move || drop(snapshot))?;
                 self.address_log.iter_mut().for_each(Feeder::skip);
                 self.engine.is_loaded.send_replace(true);
             }

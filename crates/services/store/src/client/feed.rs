@@ -6,9 +6,9 @@ use meshgate_model::{Commit, Revision, Snapshot};
 
 /// One item from [`Store::follow`](crate::Store::follow).
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Feed {
+pub enum Feed<Everything = Snapshot> {
     /// Everything. It comes first, and again when continuity is lost. It never goes backwards.
-    Reset(Snapshot),
+    Reset(Everything),
     /// The next transactions, in order and without gaps.
     Commits(Vec<Commit>),
     /// The leader confirmed, after `asked_at`, that nothing existed beyond what you were given.

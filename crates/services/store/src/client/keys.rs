@@ -80,6 +80,7 @@ impl Keys {
 }
 
 /// The keys of one epoch.
+#[derive(Clone)]
 pub(crate) struct EpochKeys {
     prefix: String,
 }

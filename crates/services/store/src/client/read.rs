@@ -105,8 +105,7 @@ impl Client {
         let line = Line::open(&self.router).await?;
         let entries =
             line.unless_silent(read_span(&line, keys.tenant(TenantId::FLEET), at)).await?;
-        verify_companions(entries.iter())?;
-        entries.iter().try_for_each(|entry| add(&mut fleet, &keys, entry))?;
+        add_slice(&mut fleet, &keys, &entries)?;
         let keyring = async |tenant| {
             let read = read_both(keys.record(tenant, Id::SECRET));
             let Ranged { found, header, .. } =
@@ -145,8 +144,7 @@ pub(super) async fn read_pages(
     let mut slices =
         stream::iter(keys.slices()).map(|slice| second.read(line, slice)).buffered(PARALLEL_PAGES);
     while let Some(entries) = slices.try_next().await? {
-        verify_companions(entries.iter())?;
-        entries.iter().try_for_each(|entry| add(&mut snapshot, keys, entry))?;
+        add_slice(&mut snapshot, keys, &entries)?;
     }
     Ok(snapshot)
 }
@@ -166,6 +164,16 @@ pub(super) async fn read_span(
             _ => return Ok(entries),
         }
     }
+}
+
+/// Checks and adds all the keys of some tenants, which are in order.
+pub(super) fn add_slice(
+    snapshot: &mut Snapshot,
+    keys: &EpochKeys,
+    entries: &[KeyValue],
+) -> Result<(), DecodeError> {
+    verify_companions(entries.iter())?;
+    entries.iter().try_for_each(|entry| add(snapshot, keys, entry))
 }
 
 /// Entries come in key order, so a tenant's head comes just before its records.

@@ -4,11 +4,11 @@
 //! so a key that differs is only a suspect, which the watch clears if it was changed meanwhile.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use meshgate_model::DecodeError;
@@ -100,13 +100,31 @@ impl<'a> SecondOpinion<'a> {
         Self { line, has_failed: watch::Sender::new(false), suspects, has_taken_on_trust }
     }
 
-    /// Must run beside the reads.
-    pub async fn mind(&self) -> Infallible {
-        if let Some(line) = self.line {
-            line.falls_silent().await;
-            self.has_failed.send_replace(true);
+    /// Does [reads](Self::read), and has them go on without a second member that falls silent.
+    pub async fn mind<T>(&self, reads: impl Future<Output = T>) -> T {
+        let mind = async {
+            if let Some(line) = self.line {
+                line.falls_silent().await;
+                self.has_failed.send_replace(true);
+            }
+            pending().await
+        };
+        tokio::select! { read = reads => read, never = mind => never }
+    }
+
+    /// Asks the second member alone. Fails if there is none, or it falls silent.
+    pub async fn ask<T, Answer: Future<Output = anyhow::Result<T>>>(
+        &self,
+        question: impl FnOnce(&'a Line<'a>) -> Answer,
+    ) -> anyhow::Result<T> {
+        let line = self.line.filter(|_| self.is_complete()).context("no second member answers")?;
+        tokio::select! {
+            answer = question(line) => answer,
+            error = line.falls_silent() => {
+                self.has_failed.send_replace(true);
+                Err(error.into())
+            }
         }
-        pending().await
     }
 
     /// Reads a span from `first`, and notes where the second member differs.

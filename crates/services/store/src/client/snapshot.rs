@@ -19,6 +19,7 @@ use super::checksum::{accompanied, read_both, verify_companions};
 use super::history::{Break, verify_events};
 use super::keys::{EpochKey, EpochKeys, Key};
 use super::line::Line;
+use super::listing::read_listing;
 use super::read::{TipRead, add, read_pages};
 use super::router::{Router, Unavailable};
 use super::second_opinion::{NO_SECOND_MEMBER, SecondOpinion};
@@ -70,10 +71,7 @@ impl Client {
         for (line, second) in pairs {
             let second = SecondOpinion::new(second);
             let mut changes = Changes { tip: from, latest: BTreeMap::new() };
-            let read = tokio::select! {
-                read = line.unless_silent(self.read_and_watch(line, &second, &mut changes)) => read,
-                never = second.mind() => match never {},
-            };
+            let read = line.unless_silent(self.read_and_watch(line, &second, &mut changes)).await;
             let is_cut_short = read.as_ref().is_err_and(|error| !error.is::<DecodeError>());
             let disagrees = second.disagrees(|key| match accompanied(key) {
                 // Every transaction writes that one.
@@ -117,8 +115,14 @@ impl Client {
         let mut pages = pin!(async {
             // Two members would agree that the epoch which a damaged key names is empty.
             let Range { key, end, .. } = read_both(tip_key.clone());
-            verify_companions(second.read(line, (key, end)).await?.iter())?;
-            let snapshot = read_pages(line, second, &keys).await?;
+            verify_companions(second.mind(second.read(line, (key, end))).await?.iter())?;
+            let snapshot = match read_listing(line, second, &keys, from.etcd_revision).await {
+                Ok(snapshot) => snapshot,
+                Err(why) => {
+                    tracing::debug!("reading the store in ranges: {why:#}");
+                    second.mind(read_pages(line, second, &keys)).await?
+                }
+            };
             // No page is newer than this.
             let read = line.read(Range::key(tip_key.clone())).await?;
             let epoch_key = EpochKey::decode(read.found.first().context(Break::WentBack)?)?;

@@ -26,6 +26,7 @@ use tonic_prost::ProstCodec;
 use super::Call;
 use super::cork::Corked;
 use super::kv::{Watch, WatchRequest, Watched};
+use super::listing::{List, Listed};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Far above a stream's, so that a watch whose reader is slow blocks no other call.
@@ -142,6 +143,12 @@ impl Connection {
         let messages = stream::iter([WatchRequest { create }]).chain(stream::pending());
         let mut grpc = self.grpc().await?;
         Ok(grpc.streaming(request(messages, true), path, ProstCodec::default()).await?.into_inner())
+    }
+
+    pub async fn list(&self, list: List) -> Result<Streaming<Listed>, CallError> {
+        let path = PathAndQuery::from_static("/meshgate.Listing/List");
+        let (mut grpc, codec) = (self.grpc().await?, ProstCodec::default());
+        Ok(grpc.server_streaming(request(list, true), path, codec).await?.into_inner())
     }
 
     async fn grpc(&self) -> Result<Grpc<impl Transport + use<>>, CallError> {

@@ -4,6 +4,7 @@ pub(crate) mod auth;
 mod connection;
 mod cork;
 pub(crate) mod kv;
+pub(crate) mod listing;
 pub(crate) mod logged;
 pub(crate) mod membership;
 mod raft;
