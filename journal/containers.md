@@ -61,3 +61,4 @@ Under `/meshgate/v1` the list would have needed an operator's token on the monit
 - DevStack writes Nova's `[neutron]` section even without Neutron, and in the background, while plug-ins run. The first draft wrote the same section, and would have raced with it.
 - The packages' test of an upgrade ran step 1 of the upgrade guide, which has no commands.
 - Two failures of the image's test were the test's own. It looked for the pool's first address among the announced routes, and for the final copy of the meters after the next agent had rightly renamed it.
+- The test passed with the tests' build, and failed with the product's. The static agent reads `/dev/random`, which every engine provides and the stand-in did not.

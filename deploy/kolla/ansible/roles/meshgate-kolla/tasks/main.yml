@@ -69,7 +69,7 @@
   vars:
     meshgate_settings: >-
       {{ (meshgate_control_settings if 'meshgate_control' in group_names else {}) | combine(meshgate_agent_settings)
-         | dict2items | selectattr('value') | items2dict }}
+         | dict2items | selectattr('value') | items2dict | combine(meshgate_more_settings) }}
     meshgate_one_address: "{{ '/128' if ':' in meshgate_address else '/32' }}"
     meshgate_control_settings:
       SSL_CERT_FILE: "{{ '/etc/meshgate/authorities.pem' if meshgate_authorities else '' }}"
