@@ -19,6 +19,23 @@ Five boots a second for 180 days are 78 million VMs, so each may take about 100 
 
 A round's step looks at 1,024 rows and is a transaction of its own, so the log goes on between steps. The table of deleted ports took as much as all the blocks would. Only a host's counts need it, and hosts keep those for 7 days. So a log with an archive keeps it for 8.
 
+## What it gains
+
+`cargo test -p meshgate-api --lib room_of_a_log -- --ignored --nocapture` boots a million VMs at 5 a second, of which 90,000 run at once, in 3,000 tenants of very different sizes. Each has two NAT ranges, and a tenth have a floating IP.
+This is one run of a development build, on a core that also compiled.
+
+| | |
+|---|---|
+| archived | 1.82 million rows in 74.3 MB: 41 bytes a row, and 86 a VM |
+| a deleted port, for its 8 days | 165 bytes |
+| a round's step | 24 ms, and 85 at most |
+| a question, half of them with a window of two days, after 4 rounds | 37 ms |
+| the server's own forecast for 8 GiB | 203 days |
+| by calculation, once the deleted ports have reached their 8 days | 194 days |
+
+So Corvale's 180 days fit, with 8% to spare. No log of that age was made, so a question's time after 300 rounds is not known. VMs that grow further ranges take more, and the server then says so.
+The blocks are JSON under zstd, where two UUIDs and two times in text take most of the room. Binary columns might save a third (a guess).
+
 ## Rollback
 
 Release 0.4.0 does not read the blocks, but its record of when it followed the store is still whole. So it would be *certain* that nobody had an archived address.
