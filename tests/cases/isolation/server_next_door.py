@@ -2,7 +2,7 @@
 """No fault. A project's own subnet names its name server on another owner's shared network. That server is deleted, and a third project makes a port.
 
 The client has a port on each network. In the control, its port on the shared network names the server too.
-With `full`, the pool has no other free address.
+With `full`, the pool has no other free address, so that port must be refused.
 """
 from lab import ARGUMENTS, Lab, Post, rig, sh
 
@@ -24,7 +24,16 @@ def case() -> tuple[bool, str]:
     lab.guests._remove_device(server, server.host)
     lab.api.must("DELETE", f"/ports/{server.port}", who="red")
     lab.settle()
-    stranger = lab.vm("green", shared, "h2")
+    try:
+        stranger = lab.vm("green", shared, "h2")
+    except rig.Incomplete as refusal:
+        if "full" not in ARGUMENTS or "IpAddressGenerationFailure" not in str(refusal):
+            raise
+        # Only the name may have kept the address, and not the release that waits for its host.
+        [subnet] = lab.api.must("GET", "/subnets?cidr=10.8.0.0/24", who="red")["subnets"]
+        lab.api.must("PUT", f"/subnets/{subnet['id']}", {"subnet": {"dns_nameservers": []}}, who="red")
+        heir = lab.vm("green", shared, "h2")
+        return heir.ip != server.ip, f"green got no port while red's subnet named {server.ip}, and {heir.ip} after that"
     post.join(stranger)
     lab.settle()
     # As when its entry for the server has run out.
