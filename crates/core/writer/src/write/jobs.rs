@@ -48,6 +48,10 @@ impl<T> Jobs<T> {
         self.moves.is_empty() && self.revocations.is_empty() && self.others.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.moves.len() + self.revocations.len() + self.others.len()
+    }
+
     pub fn has_moves(&self) -> bool {
         !self.moves.is_empty()
     }

@@ -171,6 +171,11 @@ impl<T> WriteQueue<T> {
         self.queue.has_moves() || self.awaiting_read.iter().any(|(_, job)| job.write.work.is_move())
     }
 
+    /// How many writes wait for a transaction.
+    pub fn waiting(&self) -> usize {
+        self.queue.len()
+    }
+
     /// What the transactions in flight cost the store: their keys and their KiB, added up.
     pub fn cost_in_flight(&self) -> Option<usize> {
         self.in_flight.iter().map(|it| it.cost).reduce(|sum, cost| sum + cost)

@@ -36,6 +36,11 @@ impl Default for Outbox {
 }
 
 impl Outbox {
+    /// Whether so few transactions are in flight that a small one would leave at once.
+    pub fn has_room(&self) -> bool {
+        self.slots.available_permits() > 0
+    }
+
     /// Whether a transaction of this tenant has yet to leave, so that the next would overtake it.
     pub fn holds(&self, tenant: TenantId) -> bool {
         self.gathered.lock().iter().flat_map(|(it, _)| &it.changes).any(|it| it.tenant == tenant)
