@@ -1,6 +1,7 @@
 # Bugs of release 0.4.0
 
 - [A load balancer served through a router that was down](balancer-passes-a-router-that-is-down.md)
+- [A burst from a physical network was charged for one segment](a-burst-from-a-wire-passed-its-limit.md)
 - [An address that is contested after a restore was checked in seven places](contested-addresses-checked-once.md)
 - [A host's crash lost up to 5 minutes of billed traffic](crash-lost-minutes-of-counts.md)
 - [A VM reached a host's kernel if the flat network's device was in a bridge](flat-device-in-a-bridge.md)

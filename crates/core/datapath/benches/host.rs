@@ -3,9 +3,13 @@
 //! "Cold" figures write over 64 MiB before each packet, as thousands of other processes would.
 //! The argument `warm` leaves those out, so that valgrind can count instructions; see journal/flow-key.md.
 //! The argument `packets` times only those, and `ipv6` the same by IPv6 in a dual-stack tenant; see journal/ipv6.md.
+//! The argument `workers` times many open flows with and without the cache; `tcp` and `ipv6` go with it.
 //! The argument `storms` times only the applying of new ports; see journal/boot-storm.md.
 
 #![allow(clippy::unwrap_used, missing_docs, reason = "a benchmark")]
+
+#[path = "host/workers.rs"]
+mod workers;
 
 use std::{
     hint::black_box,
@@ -23,7 +27,7 @@ use meshgate_wire::{
     stream::{Update, UpdateKind, Want, put_entry},
     tunnel::{Outgoing, Peers},
 };
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 const HOSTS: u32 = 4_000;
 const VMS_PER_NETWORK: u32 = 15;
@@ -180,6 +184,8 @@ fn start(index: u32, files: HostFiles, entries: &[u8]) -> Host {
     let settings =
         Settings { name: "me".into(), seed: 7 + u64::from(index), ..Settings::default() };
     let mut host = files.start(settings, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
+    // As an emulated host.
+    *host.cache() = None;
     let me = agent_record("me", HostRole::Host, host_ref(index));
     let fleet = meshgate_testkit::entries([me, host_keys(TenantId::FLEET, host_ref(index).id)]);
     for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
@@ -190,11 +196,15 @@ fn start(index: u32, files: HostFiles, entries: &[u8]) -> Host {
 }
 
 fn datagram(from: u32, to: u32, ports: (u16, u16)) -> Vec<u8> {
+    frame((from, to), ports, Kind::Udp, &[0; 100])
+}
+
+fn frame((from, to): (u32, u32), ports: (u16, u16), kind: Kind, data: &[u8]) -> Vec<u8> {
     let ((_, source, own), (_, destination, mac)) = (vm(from), vm(to));
     let network = from / VMS_PER_NETWORK;
     let next = if network == to / VMS_PER_NETWORK { mac } else { station(network, 1).1 };
     let (from, to) = (SocketAddrV4::new(source, ports.0), SocketAddrV4::new(destination, ports.1));
-    ethernet_frame(own, next, &Packet::new(from, to, Kind::Udp).with_data([0; 100]).bytes())
+    ethernet_frame(own, next, &Packet::new(from, to, kind).with_data(data).bytes())
 }
 
 /// Has two hosts shake hands, so that no packet that is timed waits for that.
@@ -467,6 +477,9 @@ fn boot_storms(vms: u32) {
 }
 
 fn main() {
+    if has_argument("workers") {
+        return workers::run();
+    }
     if has_argument("storms") {
         return boot_storms(40_000);
     }

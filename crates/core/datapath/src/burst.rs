@@ -12,8 +12,11 @@ use meshgate_wire::{
     tunnel::{Endpoint, Kind, PacketKey, Sealed, Sealer, TenantKeys},
 };
 
-/// The way to other agents, as far as it takes whole bursts.
+/// The way to other agents, for a worker that seals by itself once it has given up the lock.
 pub trait BurstTunnel {
+    /// Sends one frame.
+    fn send_frame(&mut self, to: SocketAddr, sealer: Sealer, frame: &[u8]);
+
     /// Sends every segment of the burst in hand.
     fn send_burst(&mut self, to: SocketAddr, sealer: Sealer, burst: Burst);
 }

@@ -45,6 +45,7 @@ counters! {
     PeersRefuted = "peers_refuted": "Times that another agent had said of a port what the store never did",
     HealthChecks = "health_checks": "Checks that monitors sent to members of load balancers",
     FirewallLogSkipped = "firewall_log_skipped": "Verdicts that were not logged, because their tenant had too many",
+    VerdictsRepeated = "verdicts_repeated": "Verdicts that came from a worker's cache, and not from the pipeline",
     Held = "held": "Packets that waited for config, a move or a first fragment",
     Inbound = "inbound": "Packets sent on from the outside to a host",
     Outbound = "outbound": "Packets sent on from a host to the outside",

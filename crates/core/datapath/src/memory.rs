@@ -9,6 +9,7 @@ use std::{
 ///
 /// The words are atomic so that stores reach memory whole and in program order, which is what
 /// keeps the table valid if the process is killed between any two of them.
+#[derive(Clone)]
 pub enum PersistentMemory {
     /// A shared mapping of a file.
     Mapped(&'static [AtomicU64]),

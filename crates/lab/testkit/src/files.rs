@@ -48,13 +48,17 @@ impl HostFiles {
         }
     }
 
-    /// Starts a host on them. It has no config yet.
+    /// Starts a host on them. It has no config yet, and a cache whose verdicts only a change can void.
     pub fn start(&self, settings: Settings, peers: Peers, now: Duration) -> Host {
         let memory =
             FlowMemory { table: Heap(self.table.clone()), guard: Heap(self.guard.clone()) };
-        Host::new(settings, memory, peers, now)
+        let mut host = Host::new(settings, memory, peers, now)
             .with_claims(Heap(self.claims.clone()))
-            .with_bounds(Heap(self.bounds.clone()))
+            .with_bounds(Heap(self.bounds.clone()));
+        let mut cache = host.new_cache(1 << 20);
+        cache.end_leases();
+        *host.cache() = Some(cache);
+        host
     }
 
     /// The table as it is now.

@@ -1,9 +1,9 @@
 //! How workers take turns at the one datapath.
 //!
 //! ```text
-//!            alone                 under the lock          alone
-//!  worker 0: read, decrypt, join -> | decide | -> cut, encrypt, send
-//!  worker 1: read, decrypt, join ------------> | decide | -> cut, encrypt, send
+//!            alone                           under the lock          alone
+//!  worker 0: read, decrypt, join, prefetch -> | decide | -> cut, encrypt, send
+//!  worker 1: read, decrypt, join, prefetch ------------> | decide | -> cut, encrypt, send
 //! ```
 //!
 //! Tables, nonces, replay windows and the state of a move so have one writer at a time, however many workers there are.
@@ -11,9 +11,10 @@
 
 use std::{hint, mem, thread, time::Duration};
 
+use meshgate_datapath::VerdictCache;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{clock, net::Outbound, worker::Worker};
+use crate::{clock, net::Outbound, role::Role, worker::Worker};
 
 /// How often a waiter tries the lock before it offers its core to guests, and to a holder that has lost its own.
 const SPINS: usize = 20;
@@ -24,6 +25,8 @@ const MAX_YIELDING: Duration = Duration::from_millis(2);
 /// One worker's way to the datapath.
 pub struct Access<'a, R> {
     way: Way<'a, R>,
+    /// The datapath has it for as long as this worker holds the lock.
+    pub cache: Option<Box<VerdictCache>>,
     pub worker: u8,
     /// When it last read the clock.
     pub now: Duration,
@@ -42,18 +45,26 @@ pub struct Turn {
     pub now: Duration,
 }
 
-impl<'a, R> Access<'a, R> {
+impl<'a, R: Role> Access<'a, R> {
     /// `own` is `None` if there is no other worker. The lock is then never released.
     pub fn new(shared: &'a Mutex<Worker<R>>, own: Option<Outbound>) -> Self {
         let worker = own.as_ref().map_or(0, |it| it.worker);
-        let way =
-            own.map_or_else(|| Way::Alone(shared.lock()), |own| Way::Shared(shared, own.into()));
-        Self { way, worker, now: clock::now() }
+        let way = own.map_or_else(
+            || Way::Alone(shared.lock()),
+            |own| Way::Shared(shared, own.sealing_later().into()),
+        );
+        Self { way, cache: None, worker, now: clock::now() }
     }
 
     #[inline]
     pub fn is_alone(&self) -> bool {
         matches!(self.way, Way::Alone(_))
+    }
+
+    /// Whether it gains by giving the datapath several packets at once.
+    #[inline]
+    pub fn takes_batches(&self) -> bool {
+        !self.is_alone() || self.cache.is_some()
     }
 
     /// Runs `job` on the datapath. All workers may wait for it, so it should make no system call.
@@ -69,7 +80,14 @@ impl<'a, R> Access<'a, R> {
                 &mut borrowed.insert((held, own)).0
             }
         };
+        let has_cache = self.cache.is_some();
+        if has_cache {
+            datapath.role.swap_cache(&mut self.cache);
+        }
         let result = job(datapath, Turn { worker: self.worker, now: self.now });
+        if has_cache {
+            datapath.role.swap_cache(&mut self.cache);
+        }
         if let Some((mut held, own)) = borrowed {
             mem::swap(own, &mut held.uplink.outbound);
         }

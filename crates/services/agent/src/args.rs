@@ -150,6 +150,12 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u64).range(1..=16_384))]
     pub flow_table_mib: u64,
 
+    /// The most verdicts that each worker caches, at 16 bytes each. A connection needs two, and 0 turns the cache off
+    /// [default: 1048576 with --taps, and otherwise 0]
+    #[arg(long, help_heading = "Host", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=1 << 26))]
+    pub cached_verdicts: Option<u32>,
+
     /// Reach the outside through this TUN device, which is made if it is missing
     #[arg(long, help_heading = "Gateway", value_name = "NAME")]
     pub outside_tun: Option<String>,
@@ -328,6 +334,11 @@ impl Args {
     /// Whether it serves TAP or TUN devices, and not only the sockets of an emulation.
     pub(crate) fn has_real_devices(&self) -> bool {
         self.taps.is_some() || self.outside_tun.is_some()
+    }
+
+    /// An emulated host's connections are short, and its memory is scarce.
+    pub(crate) fn cache_entries(&self) -> usize {
+        self.cached_verdicts.unwrap_or(if self.taps.is_some() { 1 << 20 } else { 0 }) as usize
     }
 
     /// An emulated agent has one thread, because thousands share a machine.

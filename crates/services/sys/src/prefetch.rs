@@ -31,3 +31,18 @@ pub fn prefetch_addresses(addresses: Range<usize>) {
         }
     }
 }
+
+/// Asks that a large table which is read at random be kept in huge pages, where the kernel has any to spare.
+pub fn prefer_huge_pages<T>(table: &[T]) {
+    const HUGE_BYTES: usize = 2 << 20;
+    let start = table.as_ptr().addr().next_multiple_of(HUGE_BYTES);
+    let bytes = (table.as_ptr().addr() + size_of_val(table)).saturating_sub(start);
+    // SAFETY: the range is within the table, and this advice changes none of its contents.
+    _ = unsafe {
+        libc::madvise(
+            ptr::without_provenance_mut(start),
+            bytes / HUGE_BYTES * HUGE_BYTES,
+            libc::MADV_HUGEPAGE,
+        )
+    };
+}

@@ -32,7 +32,7 @@ impl Gateway {
         sink.outside_burst(burst).then(|| self.stats.add(Counter::Outbound, burst.tail().segments))
     }
 
-    /// The same towards a host.
+    /// The same towards a host. It takes a frame without a tail too, so that the worker seals that as well.
     #[inline]
     pub(super) fn tunnel_burst(
         &mut self,
@@ -40,16 +40,22 @@ impl Gateway {
         head: &[u8],
         sink: &mut impl GatewaySink,
     ) -> Option<()> {
-        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
-        (!header.objects_to_data()).then_some(())?;
+        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail());
+        let is_bare = |_| !header.objects_to_data();
+        burst.map_or(header.objection.is_none(), is_bare).then_some(())?;
         let (tunnel, (keys, version)) =
             sink.burst_tunnel().zip(self.config.keys(header.tenant).ok())?;
         let header = Header { sender: self.id()?, version, ..header };
-        let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
+        let (now, count) =
+            (self.admission.now(), burst.map_or(1, |it| usize::from(it.tail().segments) + 1));
         let recipient = Recipient { id: to.id, is_gateway: true };
         let sealer = self.endpoint.sealer(recipient, &keys, (&header, head, count), now).ok()?;
-        tunnel.send_burst(to.tunnel, sealer, burst);
-        self.admission.send_tail();
+        if let Some(burst) = burst {
+            tunnel.send_burst(to.tunnel, sealer, burst);
+            self.admission.send_tail();
+        } else {
+            tunnel.send_frame(to.tunnel, sealer, head);
+        }
         Some(())
     }
 }

@@ -54,7 +54,7 @@ impl Cuts {
 impl Cuts {
     /// Call it after a change to a tenant's config.
     pub fn review(&mut self, tenant: TenantId, cx: &mut Context) {
-        let Some(config) = cx.config.tenants.get_mut(&tenant) else { return };
+        let Some(config) = cx.config.tenants.for_bookkeeping(tenant) else { return };
         let Some(balancers) = config.balancers.as_mut().filter(|it| it.has_limits()) else {
             return;
         };

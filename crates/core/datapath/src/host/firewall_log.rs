@@ -108,7 +108,7 @@ impl Decision {
         now: Duration,
     ) -> Option<Result<FirewallEvent, Skipped>> {
         let (Self { port, sender, packet, .. }, opened) = (self, self.opened.as_ref());
-        let tenant = config.tenants.get_mut(&port.tenant)?;
+        let tenant = config.tenants.for_bookkeeping(port.tenant)?;
         let config = ports.find(port)?.config.as_ref().filter(|it| it.port_security)?;
         let remote_groups = opened.map_or_else(Vec::new, |flow| {
             tenant.groups_of(port.id, flow.peer, flow.sent_by(Side::Vm).destination).into_owned()

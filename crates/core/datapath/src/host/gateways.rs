@@ -63,7 +63,7 @@ const PER_PROBE: usize = 2;
 const PER_CHECK: usize = 4;
 
 /// How strongly the lack of an answer to an outbound packet suggests that its gateway has failed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Expectation {
     None,
     /// The outside opened its connection. If it is lost, the outside sends again through a live gateway.

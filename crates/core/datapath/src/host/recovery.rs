@@ -128,6 +128,18 @@ pub fn after(
         }
         Err(_) => return None,
     };
+    check_flow(host, local, (source, packet), ct_state, effects)
+}
+
+/// The part of that for a packet that the pipeline passes. It is called for a cached verdict too.
+#[inline(always)]
+pub fn check_flow(
+    host: &StageView,
+    local: &LocalPort,
+    (source, packet): (Source, &Ip<&[u8]>),
+    ct_state: &CtState,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
     let flow = ct_state.flow()?;
     if flow.proto.is_cut()
         && let Some(verdict) = host.balancer.limits.check_return(host, local, flow, effects)

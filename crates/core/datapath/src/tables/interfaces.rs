@@ -73,6 +73,10 @@ impl Interfaces {
         self.v4.rows.prefetch(cache);
     }
 
+    pub fn has(&self, port: Id) -> bool {
+        self.v4.has(port) || self.v6.as_ref().is_some_and(|it| it.has(port))
+    }
+
     /// Removes every address of a port.
     pub fn remove(&mut self, port: Id) {
         self.v4.remove(port);
@@ -155,6 +159,10 @@ impl<A: Address> Rows<A> {
         self.by_port.insert(slot, |slot| rows[slot].port);
         self.by_mac.insert(slot, |slot| mac_key(rows[slot].network, rows[slot].mac));
         self.by_route.insert(slot, |slot| rows[slot].route());
+    }
+
+    fn has(&self, port: Id) -> bool {
+        self.by_port.find(port, |slot| self.rows[slot].port == port).is_some()
     }
 
     fn remove(&mut self, port: Id) {

@@ -23,6 +23,7 @@ mod router;
 mod routing;
 mod rules;
 mod sender;
+mod subjects;
 mod subnets;
 mod tenant;
 #[cfg(test)]

@@ -3,11 +3,12 @@
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use etherparse::PacketBuilder;
-use meshgate_datapath::{Arrival, Delayed, DropReason, Sink};
+use meshgate_datapath::{Arrival, Delayed, DropReason, PhysicalNetwork, Sink};
 use meshgate_model::{
     Direction, Floating, FloatingQos, Forward, Member, Object, ObjectRef, QosPolicy, RangeRequest,
     Version,
 };
+use meshgate_testkit::ethernet_frame;
 use meshgate_wire::{
     offload::{Burst, Framing, Tail},
     stream::Want,
@@ -16,7 +17,7 @@ use meshgate_wire::{
 
 use crate::{
     balancers::add_balancer,
-    world::{Kind, Party, ROUTER, TCP, World, ip},
+    world::{Kind, MACHINE, PHYSICAL_NETWORK, Party, ROUTER, TCP, World, ip},
 };
 
 /// An agent that takes whole bursts, and counts their segments.
@@ -103,6 +104,30 @@ fn a_burst_counts_once_whether_it_waits_or_not() {
         // A second's worth, and a full bucket.
         assert!((1_010..=1_020).contains(&agent.delivered), "{direction:?}: {}", agent.delivered);
     }
+}
+
+#[test]
+fn a_burst_from_a_wire_is_charged_whole_though_it_has_no_flow() {
+    let (mut world, mut agent, mut packet) = (World::with_wire(), Agent::default(), Vec::new());
+    let vm = world.open_vm_of(None, 0, "10.0.0.6");
+    world.edit(|cloud| {
+        let mut policy = QosPolicy::default();
+        policy.limits_mut(Direction::Ingress).bits.rate = 10_000;
+        cloud.detail(vm).qos_policy = Some(cloud.add(0, Object::QosPolicy(policy)));
+    });
+    // Ten segments of 10,000 bits every 2 ms: five times the limit, while their heads alone are half of it.
+    let tcp = PacketBuilder::ipv4([10, 0, 0, 99], [10, 0, 0, 6], 64).tcp(1, 2, 0, 1).ack(1);
+    tcp.write(&mut packet, &[0; 12_100]).unwrap();
+    let virtio = [&[0, 1], [54, 1_210, 0, 0].map(u16::to_ne_bytes).as_flattened()].concat();
+    let mut read = [virtio, ethernet_frame(MACHINE, world.mac(vm), &packet)].concat();
+    let (burst, head, _) = Burst::from_device(&mut read, Framing::Ethernet).unwrap();
+    for _ in 0..500 {
+        let (host, wire) = (world.hosts[0].host.as_mut(), PhysicalNetwork::named(PHYSICAL_NETWORK));
+        let arrival = Arrival { tail: burst.tail(), ..world.now.into() };
+        host.unwrap().from_wire(wire, &mut head.to_vec(), arrival, &mut agent);
+        agent.resume(&mut world, Duration::from_millis(2));
+    }
+    assert!((1_000..=1_030).contains(&agent.delivered), "{}", agent.delivered);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    BadTunnel, Endpoint, HEADER_BYTES, Header, PacketKey, Recipient, SENDER_AT, SEQUENCE_AT,
-    TAG_AT, TenantKeys, is_control, path_of, seal_with,
+    BadTunnel, Endpoint, HEADER_BYTES, Header, LANE, PacketKey, Recipient, SENDER_AT, SEQUENCE_AT,
+    TAG_AT, TIMESTAMPS_AT, TenantKeys, WORDS_AT, is_control, nonce, path_of, seal_with,
 };
 
 /// The right to seal a number of packets. It cannot be copied, so none of its nonces is used twice.
@@ -55,6 +55,26 @@ pub fn is_followed_by(datagram: &[u8], next: &[u8]) -> bool {
     next.len() >= HEADER_BYTES
         && !is_control(datagram)
         && headers.is_some_and(|(&first, next)| next_header(first) == *next)
+}
+
+/// Whether two datagrams are of one kind and name one key: that of the same sender and tenant, with the same numbers.
+#[inline]
+pub fn has_same_key(datagram: &[u8], other: &[u8]) -> bool {
+    let headers = datagram.first_chunk::<HEADER_BYTES>().zip(other.first_chunk::<HEADER_BYTES>());
+    headers.is_some_and(|(a, b)| {
+        (a[0], a[1], a[2] & !LANE) == (b[0], b[1], b[2] & !LANE)
+            && a[SENDER_AT..TIMESTAMPS_AT] == b[SENDER_AT..TIMESTAMPS_AT]
+            && a[WORDS_AT..WORDS_AT + 8] == b[WORDS_AT..WORDS_AT + 8]
+    })
+}
+
+/// As [`Sealed::open`](super::Sealed::open). `key` must be the one that the datagram names.
+#[inline]
+pub fn open_with(key: &PacketKey, datagram: &mut [u8]) -> Result<(), BadTunnel> {
+    let (header, rest) = datagram.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
+    let (tag, payload) = rest.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
+    let is_authentic = key.cipher.decrypt(&nonce(header, key), header, payload, tag);
+    if is_authentic { Ok(()) } else { Err(BadTunnel::Tag) }
 }
 
 #[inline]

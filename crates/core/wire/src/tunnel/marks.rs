@@ -3,7 +3,7 @@
 use super::{End, Kind};
 
 /// What a sender says of a packet, beyond its kind. Each variant is for one direction only.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Marks {
     /// Nothing. Bits that mean nothing in the packet's direction are read as this.
     #[default]
@@ -23,7 +23,7 @@ pub enum Marks {
 }
 
 /// What the receiver of a packet between two ports cannot see in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BetweenHosts {
     /// It came from the outside for the source port, whose host has translated it.
     Translated = 2,
@@ -38,7 +38,7 @@ pub enum BetweenHosts {
 }
 
 /// Who opened the packet's flow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum OpenedBy {
     /// The VM that sends it.
     Vm = 2,
@@ -47,7 +47,7 @@ pub enum OpenedBy {
 }
 
 /// What a gateway says of itself, and of the packet's path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum FromGateway {
     /// The packet goes by way of a second gateway. Nobody else passes it on.
     Detour = 1,
@@ -58,7 +58,7 @@ pub enum FromGateway {
 }
 
 /// Whom a probe is for, if not the gateway that a host uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ProbeOf {
     /// Another gateway. The two gateways' ids are the ports of its source and its destination, and a
     /// host passes it on to the latter.
@@ -68,7 +68,7 @@ pub enum ProbeOf {
 }
 
 /// What a gateway tells a host that uses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Notice {
     /// It is withdrawn, so use another.
     Withdrawn = 2,

@@ -60,7 +60,7 @@ mod timestamps;
 
 use std::net::SocketAddrV4;
 
-pub use burst::{Sealer, is_followed_by};
+pub use burst::{Sealer, has_same_key, is_followed_by, open_with};
 pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use escrow::Escrow;
@@ -406,9 +406,6 @@ impl Sealed {
     /// Its payload, from [`HEADER_BYTES`] on, is then in the clear. Otherwise that is spoilt.
     /// Pass the header to [`Peers::accept`] before acting on it.
     pub fn open(&self, key: &PacketKey, datagram: &mut [u8]) -> Result<Header, BadTunnel> {
-        let (header, rest) = datagram.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
-        let (tag, payload) = rest.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
-        let is_authentic = key.cipher.decrypt(&nonce(header, key), header, payload, tag);
-        if is_authentic { Ok(self.claimed) } else { Err(BadTunnel::Tag) }
+        open_with(key, datagram).map(|()| self.claimed)
     }
 }

@@ -6,18 +6,19 @@ use crate::tree::{files, root};
 
 /// From the bottom up. A module imports only from the rows before its own.
 const DATAPATH: &[&str] = &[
-    "time drops memory",
+    "time drops memory changes",
     "timeouts counters slab floor fragments pending services overload",
     "tables",
     "conntrack",
     "pipeline",
-    "tunnel burst balancer claim_file provisional recovery shaper witness",
+    "tunnel burst cache balancer claim_file provisional recovery shaper witness",
     "shared_limit ports",
     "gateway host",
 ];
 
 /// The same within `host`: its tables, what a stage reads and returns, the features, the stages, and who calls those.
 const HOST: &[&str] = &[
+    "tenants",
     "clock config gateways hints meters queue reach",
     "sink view commit apply review",
     "output discovery broadcast trunks firewall_log",
@@ -28,7 +29,7 @@ const HOST: &[&str] = &[
     "cuts stage",
     "recovery segment",
     "egress control tunnel wire",
-    "ingress",
+    "ingress repeat",
     "executor",
     "api",
 ];

@@ -1,4 +1,4 @@
-//! Single packets that a worker has read, and that will be decided in one turn at the lock.
+//! Packets that come too few at a time for a turn at the lock of their own, or that have been cut from a larger one.
 
 use std::{net::SocketAddr, time::Duration};
 

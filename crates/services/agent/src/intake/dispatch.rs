@@ -14,10 +14,11 @@ use meshgate_model::{ObjectRef, TenantId};
 
 use super::{
     batch::Batch,
-    packet::{Kept, Packet},
+    packet::{Kept, Packet, Packets},
 };
 use crate::{
     access::{Access, Turn},
+    cache::Cache,
     clock,
     net::Sample,
     role::{Origin, Role},
@@ -36,6 +37,9 @@ const COMPETITION_TIME: Duration = Duration::from_secs(1);
 
 /// After this many packets, and after each that has caused several, the clock is read and other workers get the lock.
 const PACKETS_PER_PAUSE: usize = 16;
+
+/// Fewer packets than this are copied, and share a turn at the lock with those of other sources.
+const MIN_IN_PLACE: usize = 4;
 
 /// Later packets of a turn find most of what they need in the caches.
 const COLD_PACKETS: usize = 8;
@@ -111,6 +115,39 @@ impl Dispatcher {
             return self.take_if(&mut packet, access, |_, _, _| true);
         }
         self.count_read(1, access);
+    }
+
+    /// The same for several that have no tails. It leaves none of them.
+    #[inline]
+    pub fn take_all<R: Role>(&mut self, packets: &mut Packets, access: &mut Access<R>) {
+        if packets.len() >= MIN_IN_PLACE && access.takes_batches() {
+            self.take_in_place(packets, access);
+            packets.clear();
+        } else {
+            packets.drain(..).for_each(|it| self.take(it, access));
+        }
+    }
+
+    #[inline(never)]
+    fn take_in_place<R: Role>(&mut self, packets: &mut [Packet], access: &mut Access<R>) {
+        self.decide_batch(access);
+        if let Some(verdicts) = &access.cache {
+            verdicts.prefetch(packets.iter().filter_map(Packet::frame), &Cache);
+        }
+        let mut rest = packets.iter_mut();
+        while let left @ 1.. = rest.len() {
+            self.count_read(0, access);
+            let is_alone = access.is_alone();
+            access.with(|datapath, turn| {
+                self.begin_turn_at_lock(datapath, turn, is_alone);
+                let mut some = rest.by_ref().take(PACKETS_PER_PAUSE);
+                if !some.all(|it| self.scheduler.offer_single(it, datapath, turn)) {
+                    self.pause_at = 0;
+                }
+            });
+            access.outbound().flush_if_full();
+            self.count_read(left - rest.len(), access);
+        }
     }
 
     /// The same, at once, if `check` says so under the lock.
@@ -192,18 +229,20 @@ impl Dispatcher {
     /// Works on the batch, up to a packet that has caused several.
     #[inline(never)]
     fn decide_some<R: Role>(&mut self, datapath: &mut Worker<R>, turn: Turn) {
-        // Another core has had it last.
-        meshgate_sys::prefetch(datapath, usize::MAX);
-        datapath.role.prefetch();
+        self.begin_turn_at_lock(datapath, turn, false);
+        while let Some(mut packet) = self.batch.take()
+            && self.scheduler.offer_single(&mut packet, datapath, turn)
+        {}
+    }
 
-        self.scheduler.is_long = turn.now > self.began + DIRECT_TIME;
-        while let Some(mut packet) = self.batch.take() {
-            match self.scheduler.offer(&mut packet, datapath, turn) {
-                Outcome::Decided(..=2) => {}
-                Outcome::Decided(_) => break,
-                Outcome::MustWait(owner) => self.scheduler.enqueue::<R>(&packet, owner),
-            }
+    #[inline]
+    fn begin_turn_at_lock<R: Role>(&mut self, datapath: &Worker<R>, turn: Turn, is_alone: bool) {
+        if !is_alone {
+            // Another core has had it last.
+            meshgate_sys::prefetch(datapath, usize::MAX);
+            datapath.role.prefetch();
         }
+        self.scheduler.is_long = turn.now > self.began + DIRECT_TIME;
     }
 
     #[inline]
@@ -221,6 +260,21 @@ impl Dispatcher {
 }
 
 impl Scheduler {
+    /// For one that has no tail. Returns `false` if it has caused several, so that the turn at the lock must end.
+    #[inline]
+    fn offer_single<R: Role>(
+        &mut self,
+        packet: &mut Packet,
+        datapath: &mut Worker<R>,
+        turn: Turn,
+    ) -> bool {
+        match self.offer(packet, datapath, turn) {
+            Outcome::Decided(outputs) => return outputs <= 2,
+            Outcome::MustWait(owner) => self.enqueue::<R>(packet, owner),
+        }
+        true
+    }
+
     #[inline]
     fn offer<R: Role>(
         &mut self,

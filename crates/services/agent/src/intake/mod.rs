@@ -16,11 +16,11 @@ use meshgate_datapath::{
     overload::{Leftovers, MAX_WAIT},
 };
 use meshgate_sys::udp::{Inbox, Received};
-use meshgate_wire::offload::{Burst, expand, expand_bare, restore_tag};
+use meshgate_wire::offload::{Burst, expand, expand_bare, finish_single, is_single, restore_tag};
 
 use self::{
     dispatch::Dispatcher,
-    packet::{Kept, Packet, Pieces, longer_if_overdue},
+    packet::{Kept, Packet, Packets, Pieces, longer_if_overdue},
 };
 use crate::{
     access::Access,
@@ -239,14 +239,20 @@ impl Intake {
         };
         let guess = (!device.is_socket).then(|| self.guess_arrival(access.tick()));
         let (origin, mut malformed) = (Origin::Device(number), reading.inexpressible);
-        let mut frames = self.inbox.drain().peekable();
-        while let Some(Received { mut bytes, waited, tag, .. }) = frames.next() {
+        let (mut frames, mut singles) = (self.inbox.drain().peekable(), Packets::new());
+        while let Some(Received { bytes, waited, tag, .. }) = frames.next() {
             let is_bare = reading.ends_bare && frames.peek().is_none();
-            if let Some(tag) = tag {
-                restore_tag(bytes, !is_bare, tag, &mut self.tagged);
-                bytes = &mut self.tagged;
-            }
             let (came, doubt) = guess.unwrap_or((began.saturating_sub(waited), Duration::ZERO));
+            if !is_bare && tag.is_none() && is_single(bytes) {
+                match finish_single(bytes) {
+                    Ok(frame) => singles.push(Packet { doubt, ..Packet::new(origin, frame, came) }),
+                    Err(_) => malformed += 1,
+                }
+                continue;
+            }
+            self.dispatcher.take_all(&mut singles, access);
+            tag.into_iter().for_each(|tag| restore_tag(bytes, !is_bare, tag, &mut self.tagged));
+            let bytes = if tag.is_some() { &mut self.tagged[..] } else { bytes };
             let mut take = |bytes: &mut [u8], tail: Option<(&Burst, &[&[u8]])>| {
                 let packet = Packet { doubt, tail, ..Packet::new(origin, bytes, came) };
                 self.dispatcher.take(packet, access);
@@ -261,6 +267,7 @@ impl Intake {
             };
             malformed += u64::from(cut.is_err());
         }
+        self.dispatcher.take_all(&mut singles, access);
         // A flood of those must not keep the worker at this device.
         self.dispatcher.count += malformed as usize;
         if malformed + reading.overflows > 0 {

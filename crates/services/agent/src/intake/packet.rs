@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshgate_datapath::{Arrival, overload::MAX_WAIT};
 use meshgate_model::ObjectRef;
-use meshgate_wire::offload::Burst;
+use meshgate_wire::{offload::Burst, tunnel::HEADER_BYTES};
 use smallvec::SmallVec;
 
 use crate::{
@@ -16,6 +16,9 @@ use crate::{
 
 /// The data of each segment of a tail.
 pub type Pieces<'a> = SmallVec<[&'a [u8]; 64]>;
+
+/// Those of one read, where they were read to.
+pub type Packets<'a> = SmallVec<[Packet<'a>; 16]>;
 
 /// One that has been read, or the head of a burst.
 pub struct Packet<'a> {
@@ -47,6 +50,15 @@ impl<'a> Packet<'a> {
     #[inline]
     pub fn count(&self) -> usize {
         1 + self.tail.map_or(0, |(_, data)| data.len())
+    }
+
+    /// Whether a VM has sent it, and its frame if that is in the clear.
+    #[inline]
+    pub fn frame(&self) -> Option<(bool, &[u8])> {
+        match self.origin {
+            Origin::Device(_) => Some((true, self.bytes)),
+            _ => Some((false, self.bytes.get(HEADER_BYTES..).filter(|_| self.is_decrypted)?)),
+        }
     }
 
     pub fn owner(&self, role: &impl Role) -> ObjectRef {

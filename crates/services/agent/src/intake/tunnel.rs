@@ -1,16 +1,17 @@
-//! Datagrams from other agents. Consecutive large ones are decrypted without the lock, and joined into bursts.
+//! Datagrams from other agents. Those of one read are decrypted without the lock, and large ones are joined into bursts.
 
 use std::time::Duration;
 
 use meshgate_sys::udp::Received;
 use meshgate_wire::{
     offload::{Burst, Framing},
-    tunnel::{HEADER_BYTES, Sealed, is_followed_by, sender_of},
+    tunnel::{HEADER_BYTES, Sealed, has_same_key, is_followed_by, open_with, sender_of},
 };
+use smallvec::SmallVec;
 
 use super::{
     dispatch::Dispatcher,
-    packet::{Packet, Pieces},
+    packet::{Packet, Packets, Pieces},
 };
 use crate::{
     access::Access,
@@ -19,8 +20,11 @@ use crate::{
     worker::Worker,
 };
 
-/// A shorter datagram is decrypted sooner than its key is fetched.
-const MIN_RUN_DATAGRAM_BYTES: usize = 200;
+/// A shorter datagram gains nothing by being part of a burst.
+const MIN_BURST_DATAGRAM_BYTES: usize = 200;
+
+/// So many are decrypted before the first of them is decided. That holds the longest burst.
+const BATCH_DATAGRAMS: usize = 64;
 
 /// They were read just after `began`.
 #[inline]
@@ -30,62 +34,87 @@ pub(super) fn take_all<'a, R: Role>(
     dispatcher: &mut Dispatcher,
     access: &mut Access<R>,
 ) {
-    let (mut datagrams, mut run, mut bytes) = (datagrams.peekable(), Vec::new(), 0);
+    let (mut datagrams, mut batch) = (datagrams.peekable(), Vec::new());
     while let Some(mut datagram) = datagrams.next() {
-        bytes += datagram.bytes.len();
-        let follows =
-            |it: &Received| it.from == datagram.from && is_followed_by(datagram.bytes, it.bytes);
+        dispatcher.tunnel_bytes += datagram.bytes.len() as u64;
         if source == Source::ControlSocket {
             dispatcher.take_at_once(packet(&mut datagram, began), access);
-        } else if datagram.bytes.len() >= MIN_RUN_DATAGRAM_BYTES
-            && datagrams.peek().is_some_and(follows)
-        {
-            run.reserve(Pieces::default().capacity().saturating_sub(run.len()));
-            run.push(datagram);
-        } else if run.is_empty() {
+            continue;
+        }
+        let next = datagrams.peek();
+        let may_join = next.is_some_and(|next| may_join(&datagram, next));
+        let has_company = may_join || next.is_some() && access.takes_batches();
+        if batch.is_empty() && !has_company {
             dispatcher.take(packet(&mut datagram, began), access);
-        } else {
-            run.push(datagram);
-            take_run(&mut run, began, dispatcher, access);
-            run.clear();
+            continue;
+        }
+        batch.reserve(BATCH_DATAGRAMS.saturating_sub(batch.len()));
+        batch.push(datagram);
+        if !has_company || !may_join && batch.len() >= BATCH_DATAGRAMS {
+            take_batch(&mut batch, began, dispatcher, access);
+            batch.clear();
         }
     }
-    dispatcher.tunnel_bytes += bytes as u64;
 }
 
-/// Their headers differ only in the sequence.
+#[inline]
+fn may_join(datagram: &Received, next: &Received) -> bool {
+    datagram.bytes.len() >= MIN_BURST_DATAGRAM_BYTES
+        && next.from == datagram.from
+        && is_followed_by(datagram.bytes, next.bytes)
+}
+
 #[inline(never)]
-fn take_run<R: Role>(
-    run: &mut [Received],
+fn take_batch<R: Role>(
+    batch: &mut [Received],
     began: Duration,
     dispatcher: &mut Dispatcher,
     access: &mut Access<R>,
 ) {
-    let (first, queue) = (packet(&mut run[0], began), dispatcher.queue());
-    let key = Sealed::parse(first.bytes).ok().and_then(|sealed| {
-        // What will find no room is not worth decrypting.
-        let key = access.with(|Worker { role, .. }, _| {
-            role.key_for(&sealed).filter(|_| queue.is_empty() || queue.has_room(first.owner(role)))
-        });
-        Some((sealed, key?))
+    let is_run = |datagram: &Received, next: &Received| {
+        next.from == datagram.from && has_same_key(datagram.bytes, next.bytes)
+    };
+    let queue = dispatcher.queue();
+    let keys = access.with(|Worker { role, .. }, _| {
+        let key_for = |run: &mut [Received]| {
+            let first = packet(&mut run[0], began);
+            // What will find no room is not worth decrypting.
+            (queue.is_empty() || queue.has_room(first.owner(role))).then_some(())?;
+            role.key_for(&Sealed::parse(first.bytes).ok()?)
+        };
+        SmallVec::<[_; 16]>::from_iter(batch.chunk_by_mut(is_run).map(key_for))
     });
-    let authentic = key.map_or(0, |(sealed, key)| {
-        run.iter_mut().map_while(|it| sealed.open(&key, it.bytes).ok()).count()
-    });
-    let (mut decrypted, others) = run.split_at_mut(authentic);
-    while let Some((head, rest)) = decrypted.split_first_mut() {
-        let frames = rest.iter().map(|it| &it.bytes[HEADER_BYTES..]);
-        let burst = Burst::join(&head.bytes[HEADER_BYTES..], frames, Framing::Ethernet);
-        let (head, tail) =
-            (Packet { is_decrypted: true, ..packet(head, began) }, burst.map(|it| it.tail()));
-        let followers;
-        (followers, decrypted) = rest.split_at_mut(tail.map_or(0, |it| it.segments.into()));
-        match burst {
-            Some(burst) => take_burst((head, &burst, followers), began, dispatcher, access),
-            None => dispatcher.take(head, access),
+    let mut singles = Packets::new();
+    for (run, key) in batch.chunk_by_mut(is_run).zip(keys) {
+        let open = |it: &mut Received| open_with(key.as_ref()?, it.bytes).ok();
+        let authentic = run.iter_mut().map_while(open).count();
+        let (mut decrypted, others) = run.split_at_mut(authentic);
+        while let Some((head, rest)) = decrypted.split_first_mut() {
+            let burst = join(head, rest);
+            let head = Packet { is_decrypted: true, ..packet(head, began) };
+            let followers;
+            (followers, decrypted) =
+                rest.split_at_mut(burst.map_or(0, |it| it.tail().segments.into()));
+            if let Some(burst) = burst {
+                dispatcher.take_all(&mut singles, access);
+                take_burst((head, &burst, followers), began, dispatcher, access);
+            } else {
+                singles.push(head);
+            }
         }
+        singles.extend(others.iter_mut().map(|it| packet(it, began)));
     }
-    others.iter_mut().for_each(|it| dispatcher.take(packet(it, began), access));
+    dispatcher.take_all(&mut singles, access);
+}
+
+/// The burst that a decrypted datagram makes with the first of those after it.
+#[inline]
+fn join(head: &Received, rest: &[Received]) -> Option<Burst> {
+    rest.first().filter(|next| may_join(head, next))?;
+    let pairs = std::iter::once(head).chain(rest).zip(rest);
+    let followers = pairs.take_while(|(datagram, next)| may_join(datagram, next));
+    let frames = followers.map(|(_, it)| &it.bytes[HEADER_BYTES..]);
+    Burst::join(&head.bytes[HEADER_BYTES..], frames, Framing::Ethernet)
 }
 
 /// The tail shares its head's proof if it passes the replay window too.

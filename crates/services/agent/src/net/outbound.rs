@@ -34,6 +34,10 @@ pub struct Outbound {
     /// Those of the paths after the first, if there are any.
     paths: Vec<Socket>,
     is_full: bool,
+    /// Frames for other agents that have their nonces, each with where it ends in `clear`.
+    unsealed: Vec<(SocketAddr, Sealer, usize)>,
+    clear: Vec<u8>,
+    seals_later: bool,
     /// For devices. Each write has where its bytes end.
     frames: Vec<u8>,
     writes: Vec<(Arc<DeviceFile>, usize)>,
@@ -59,6 +63,9 @@ impl Outbound {
             control,
             paths,
             is_full,
+            unsealed: Vec::new(),
+            clear: Vec::new(),
+            seals_later: false,
             frames,
             writes,
             burst: None,
@@ -78,15 +85,54 @@ impl Outbound {
         )
     }
 
+    /// For a worker whose turn at the lock others may wait for.
+    #[must_use]
+    pub fn sealing_later(self) -> Self {
+        Self { seals_later: true, ..self }
+    }
+
     /// One of the tunnel's sockets, to receive from.
     pub fn socket(&self, source: Source) -> &UdpSocket {
         if source == Source::ControlSocket { &self.control } else { &self.data }.as_ref()
     }
 
     pub fn send(&mut self, to: SocketAddr, datagram: &[u8]) {
+        // It must not overtake earlier packets of its flow.
+        self.seal_waiting();
         let socket = self.socket_for(datagram);
         socket.send(to, &[datagram]);
         self.is_full |= socket.outbox.is_half_full();
+    }
+
+    #[inline]
+    pub fn send_unsealed(&mut self, to: SocketAddr, sealer: Sealer, frame: &[u8]) {
+        if self.seals_later {
+            self.clear.extend_from_slice(frame);
+            self.unsealed.push((to, sealer, self.clear.len()));
+        } else {
+            self.seal(to, sealer, frame);
+        }
+    }
+
+    #[inline]
+    fn seal(&mut self, to: SocketAddr, mut sealer: Sealer, frame: &[u8]) {
+        let outbox = &mut self.path(sealer.path()).outbox;
+        outbox.push_with(to, |out| sealer.seal(out, |out| out.extend_from_slice(frame)));
+        self.is_full |= outbox.is_half_full();
+    }
+
+    #[inline]
+    fn seal_waiting(&mut self) {
+        if !self.unsealed.is_empty() {
+            let (mut unsealed, mut clear) =
+                (mem::take(&mut self.unsealed), mem::take(&mut self.clear));
+            let mut start = 0;
+            for (to, sealer, end) in unsealed.drain(..) {
+                self.seal(to, sealer, &clear[mem::replace(&mut start, end)..end]);
+            }
+            clear.clear();
+            (self.unsealed, self.clear) = (unsealed, clear);
+        }
     }
 
     pub fn socket_for(&mut self, datagram: &[u8]) -> &mut Socket {
@@ -145,6 +191,7 @@ impl Outbound {
         let Some((exit, burst)) = self.burst.take().map(|it| *it) else { return };
         match exit {
             Exit::Tunnel(to, mut sealer) => {
+                self.seal_waiting();
                 let outbox = &mut self.path(sealer.path()).outbox;
                 for (index, data) in data.enumerate() {
                     let write = |out: &mut _| burst.write_segment(index, data, out);
@@ -174,12 +221,14 @@ impl Outbound {
 
     #[inline]
     pub fn flush_if_full(&mut self) {
+        self.seal_waiting();
         if self.is_full {
             self.flush();
         }
     }
 
     pub fn flush(&mut self) {
+        self.seal_waiting();
         self.control.flush();
         self.data.flush();
         self.paths.iter_mut().for_each(Socket::flush);

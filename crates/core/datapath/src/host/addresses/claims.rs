@@ -190,7 +190,12 @@ impl Addresses {
 
     /// Tells the local guests of each address that has moved, and asks those that have lost one.
     pub fn follow(&mut self, tenant: TenantId, host: &mut Parts) {
-        let moved = host.tables_mut(tenant).map(Ports::take_moved_addresses).unwrap_or_default();
+        let moved = host
+            .config
+            .tenants
+            .for_bookkeeping(tenant)
+            .map(|it| it.ports.take_moved_addresses())
+            .unwrap_or_default();
         for &(network, address) in &moved {
             let Some(tables) = host.tables(tenant) else { return };
             let Some((holder, mac)) = tables.exact_owner(network, address) else { continue };

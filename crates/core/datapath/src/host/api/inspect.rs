@@ -24,6 +24,7 @@ const COUNTERS: &[Counter] = &[
     Counter::Replicated,
     Counter::AddressesClaimed,
     Counter::FirewallLogSkipped,
+    Counter::VerdictsRepeated,
     Counter::Held,
     Counter::WantsSent,
     Counter::BehindHintsSent,

@@ -2,6 +2,7 @@
 
 mod balancers;
 mod bursts;
+mod cache;
 mod guests;
 mod inspect;
 mod names;

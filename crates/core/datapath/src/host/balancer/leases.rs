@@ -21,7 +21,7 @@ pub fn poll(
     monitors: &mut Monitors,
     cx: &mut Context,
 ) {
-    let balancers = cx.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
+    let balancers = cx.config.tenants.for_members(tenant);
     let pool = balancers.and_then(|it| it.pool_mut(id)).filter(|it| it.needs_leases());
     let Some((pool, asker)) = pool.zip(cx.config.fleet.me) else { return };
     if member.is_none() {
@@ -60,5 +60,5 @@ pub fn note_pick(pool: ObjectRef, member: Id, cx: &mut Context) {
 }
 
 fn balancers<'a>(tenant: TenantId, cx: &'a mut Context) -> Option<&'a mut Balancers> {
-    cx.config.tenants.get_mut(&tenant)?.balancers.as_deref_mut()
+    cx.config.tenants.for_members(tenant)
 }

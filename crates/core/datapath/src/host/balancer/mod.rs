@@ -67,8 +67,7 @@ impl Balancer {
     /// Follows the objects that an update has written or deleted.
     pub fn follow(&mut self, update: &Update<'_>, cx: &mut Context) {
         let (tenant, now) = (update.tenant, cx.uptime());
-        let mut balancers =
-            cx.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_deref_mut());
+        let mut balancers = cx.config.tenants.for_members(tenant);
         balancers.iter_mut().for_each(|it| _ = it.edited_at.get_or_insert(update.version));
         self.claims.returns.follow(update, balancers.as_deref(), now);
         self.limits.restores.follow(tenant, balancers.as_ref().and(Some(update.version)));

@@ -111,14 +111,15 @@ impl Bridge {
         port: ObjectRef,
         link: Ethernet,
     ) -> Option<()> {
-        let ports =
-            &mut config.tenants.get_mut(&port.tenant).filter(|it| it.ports.has_unsecured())?.ports;
+        let ports = &config.tenant(port.tenant).filter(|it| it.ports.has_unsecured())?.ports;
         let network = ports.get(port.id)?.network();
+        ports.has_learnt_mac(network, link.source).then_some(())?;
         (link.destination.is_group()
             || ports
                 .owner_of_mac(network, link.destination)
                 .is_some_and(|it| self.members.has(ObjectRef { id: it.id(), ..port })))
-        .then(|| ports.forget_mac(network, link.source))
+        .then_some(())?;
+        config.tenants.get_mut(&port.tenant).map(|it| it.ports.forget_mac(network, link.source))
     }
 
     /// The header of a frame that this port may send to its wire.

@@ -2,7 +2,7 @@
 
 use meshgate_model::{Mac, has_link_scope};
 use meshgate_wire::packet::{
-    Arp, ArpOperation, EtherType, Ethernet, Ip, PacketMeta, Transport, icmpv6, protocol,
+    Arp, ArpOperation, EtherType, Ethernet, FlowKey, Ip, PacketMeta, Transport, icmpv6, protocol,
 };
 
 use crate::{DropReason, host::view::Frame, pipeline::View, tables::Service};
@@ -105,6 +105,11 @@ pub fn configures(packet: &Ip<&[u8]>) -> bool {
             packet.transport(),
             Transport::Icmp { kind: icmpv6::NEIGHBOUR_ADVERTISEMENT, .. }
         )
+}
+
+/// Whether a datagram is for a DHCP client or server, so that its data has a say in its verdict.
+pub fn has_dhcp_port(key: &FlowKey) -> bool {
+    DHCP_PORTS.iter().any(|&(client, server)| [client, server].contains(&key.destination_port))
 }
 
 /// Anyone beyond a router can use DHCP's ports. Discovery shows its origin by its hop limit.

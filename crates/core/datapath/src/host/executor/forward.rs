@@ -162,10 +162,8 @@ impl Executor {
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
         }
-        if let Some(step) = update.snat_step(packet, &flow)
-            && let Some(local) = self.ports.get_mut(index)
-        {
-            local.note_snat_step(&flow, step, now);
+        if let Some(step) = update.snat_step(packet, &flow) {
+            self.ports.note_snat_step(&flow, step, now);
         }
         if flow.is_translated_datagram() {
             self.copy_to_second_gateway(&flow, update.is_first_answer(&flow), sink);

@@ -3,6 +3,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `packets` | asks a stage for a verdict on each packet |
+//! | `repeats` | asks the cache first |
 //! | `forward` | carries out the verdict to forward one |
 //! | `effects` | carries out each [`SideEffect`] |
 //! | `ports` | drives the local ports' state machines |
@@ -24,6 +25,22 @@ macro_rules! view {
     };
 }
 
+/// As [`Executor::stage`], but it leaves the cache and the output free to be changed.
+macro_rules! stage {
+    ($executor:ident) => {
+        crate::host::stage::StageView {
+            host: view!($executor),
+            contact: &$executor.contact,
+            gateways: &$executor.gateways,
+            queues: &$executor.queues,
+            replicator: &$executor.replicator,
+            renewals: &$executor.renewals,
+            neighbours: &$executor.neighbours,
+            balancer: &$executor.balancer,
+        }
+    };
+}
+
 mod addresses;
 mod balancer;
 mod bridge;
@@ -35,6 +52,7 @@ mod packets;
 mod peers;
 mod ports;
 mod qos;
+mod repeats;
 mod timers;
 mod trunks;
 mod updates;
@@ -102,6 +120,8 @@ pub struct Executor {
     pub balancer: Balancer,
     pub cuts: super::cuts::Cuts,
     pub advertiser: Advertiser,
+    /// That of the worker whose turn it is.
+    pub cache: Option<Box<super::VerdictCache>>,
     /// No port needs to be reconciled before this.
     ports_due: Time,
     /// Empty between packets. It is kept so that a packet needs no allocation.
@@ -143,6 +163,7 @@ impl Executor {
             balancer: Balancer::new(seed),
             cuts: Default::default(),
             advertiser: Advertiser::default(),
+            cache: None,
             ports_due: now,
             side_effects: Vec::new(),
         }
@@ -172,16 +193,6 @@ impl Executor {
 
     #[inline(always)]
     pub fn stage(&self) -> StageView<'_> {
-        let Self { gateways, queues, replicator, renewals, neighbours, balancer, .. } = self;
-        StageView {
-            contact: &self.contact,
-            host: self.view(),
-            gateways,
-            queues,
-            replicator,
-            renewals,
-            neighbours,
-            balancer,
-        }
+        stage!(self)
     }
 }

@@ -140,11 +140,14 @@ impl Executor {
                         (Some((limits, self.output.admission.tail())), self.parse(bytes));
                 }
                 let Action { flow, target } = action;
-                let Some((update, rewrite)) = flow else {
-                    return self.forward_unchanged(target, entry, bytes, sink).map(|()| Next::Done);
+                let (length, next) = if let Some((update, rewrite)) = flow {
+                    let length =
+                        self.accept((update, rewrite), target, (entry, &mut frame), sink)?;
+                    (length, self.forward(rewrite, target, (entry, &mut bytes[..length]), sink))
+                } else {
+                    self.forward_unchanged(target, entry, bytes, sink)?;
+                    (length, Next::Done)
                 };
-                let length = self.accept((update, rewrite), target, (entry, &mut frame), sink)?;
-                let next = self.forward(rewrite, target, (entry, &mut bytes[..length]), sink);
                 if let Some((limits, tail)) = shaped {
                     self.charge_tail(limits, (length, tail));
                 }
@@ -211,6 +214,20 @@ impl Executor {
         match frame.packet().map(|packet| self.output.admission.check_early(port, packet)) {
             Some(Err(reason)) => reason.into(),
             _ if is_answer => Verdict::Local(None),
+            _ if let Some(index) = index.filter(|_| self.cache.is_some() && came == self.now)
+                && let Origin::Device(_) = origin =>
+            {
+                self.decide_by_cache((index, None), frame, effects, |host, effects| {
+                    egress::decide(
+                        host,
+                        port,
+                        host.ports.get(index),
+                        (origin, came),
+                        frame,
+                        effects,
+                    )
+                })
+            }
             _ => egress::decide(&self.stage(), port, local, (origin, came), frame, effects),
         }
     }
@@ -223,6 +240,14 @@ impl Executor {
         frame: &Frame,
         effects: &mut Vec<SideEffect>,
     ) -> Verdict {
+        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        if header.kind == Kind::Data
+            && let Some(index) = self.cache.as_ref().and_then(|_| self.ports.index_of(port))
+        {
+            return self.decide_by_cache((index, Some(header)), frame, effects, |host, effects| {
+                ingress::decide(host, header, arrival, frame, effects)
+            });
+        }
         let verdict = ingress::decide(&self.stage(), header, arrival, frame, effects);
         match header.kind {
             Kind::Replicated => self.bridge.take_as_proof(&view!(self), verdict, frame),

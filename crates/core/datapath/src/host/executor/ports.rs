@@ -66,7 +66,7 @@ impl Executor {
         let reconciled = self.ports.get(index).filter(|_| matches!(event, Event::Reconcile));
         let new_guest = reconciled.map(|it| it.id()).and_then(|it| self.follow_trunk(it, sink));
         let uptime = self.waking.uptime(self.now);
-        let Some(local) = self.ports.get_mut(index) else { return };
+        let Some(local) = self.ports.get(index) else { return };
         let port = local.id();
         let may_call_out = matches!(event, Event::GuestArrived(_))
             && local.config.as_ref().is_some_and(|it| it.is_public());
@@ -85,7 +85,7 @@ impl Executor {
         let (review, has_claims) =
             (Review::from(&event), host.tenant.is_some_and(|it| it.ports.has_claims()));
         let has_pairs = local.config.as_ref().is_some_and(|it| !it.address_pairs.is_empty());
-        for effect in local.handle(event, host) {
+        for effect in self.ports.handle(index, event, host) {
             match effect {
                 Effect::Send(to, message) => {
                     self.output.state_message(&self.config, to, port, &message, sink);

@@ -51,7 +51,7 @@ impl Executor {
     /// Undoes what peers have said and the config does not bear out, for the ports that are due.
     pub(super) fn review_provisional(&mut self, sink: &mut dyn Sink) {
         for port in self.config.provisional.take_due() {
-            let tenant = self.config.tenants.get_mut(&port.tenant);
+            let tenant = self.config.tenants.for_unlearning(port);
             let is_unlearned = tenant.is_some_and(|tenant| tenant.ports.unlearn(port.id));
             let event =
                 self.ports.find(port).and_then(|it| review_freeze(&mut self.config, it, self.now));

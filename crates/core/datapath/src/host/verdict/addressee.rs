@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A local port that may have the frame in hand. Only [`Target::vm`] makes one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Addressee(ObjectRef);
 
 impl Addressee {

@@ -58,7 +58,7 @@ impl From<DropReason> for Verdict {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Action {
     /// What to store in conntrack before the packet leaves, and how to rewrite it. `None` for a frame
     /// that is passed to another host as it is.
@@ -66,7 +66,7 @@ pub struct Action {
     pub target: Target,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 #[repr(u64)]
 pub enum Target {
     /// The device of a local VM.

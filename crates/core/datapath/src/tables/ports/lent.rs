@@ -46,6 +46,13 @@ impl Ports {
             && self.get(port).is_some_and(|it| self.may_hold(it, private))
     }
 
+    /// Whether a port has only its fixed IPs, and neither lends nor borrows.
+    pub fn is_plain(&self, port: Id) -> bool {
+        let extras = self.slot_of(port).and_then(|slot| self.extras.get(&slot));
+        extras.is_none_or(|it| it.pairs.is_none() && it.borrowed.is_empty())
+            && self.lenders.as_ref().is_none_or(|it| !it.ports.contains_key(&port))
+    }
+
     #[inline]
     pub(super) fn put_lender(&mut self, id: Id, port: &Port) {
         if let Some(lent) = port.lent_addresses() {

@@ -65,6 +65,10 @@ impl Ports {
         self.if_unsecured(port).filter(|&it| self.may_use_mac(it, mac)).map(|_| port)
     }
 
+    pub fn has_learnt_mac(&self, network: Id, mac: Mac) -> bool {
+        self.neighbours.as_ref().is_some_and(|it| it.macs.contains_key(&(network, mac)))
+    }
+
     pub fn learn_mac(&mut self, port: Id, mac: Mac) {
         let entry =
             self.if_unsecured(port).filter(|&it| it.mac() != mac && self.may_use_mac(it, mac));

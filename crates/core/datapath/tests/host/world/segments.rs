@@ -17,7 +17,7 @@ pub const GREEN: Option<TenantId> = Some(TenantId(12));
 pub const MACHINE: Mac = Mac([0x0c, 0, 0, 0, 0, 1]);
 
 const NETWORK: Id = Id(100);
-const PHYSICAL_NETWORK: &str = "physnet";
+pub const PHYSICAL_NETWORK: &str = "physnet";
 
 pub fn udp_frame(macs: (Mac, Mac), from: &str, to: &str, data: &[u8]) -> Vec<u8> {
     let [from, to] = [from, to].map(|it| it.parse::<SocketAddr>().unwrap());

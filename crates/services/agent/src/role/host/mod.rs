@@ -15,7 +15,8 @@ use std::{
 };
 
 use meshgate_datapath::{
-    Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink, Wire,
+    Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
+    VerdictCache, Wire,
     overload::{Authenticated, Load},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
@@ -209,6 +210,15 @@ impl Role for HostShell {
     ) -> Option<Authenticated> {
         let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
         self.host.authenticate(from, datagram, arrival, &mut out)
+    }
+
+    fn new_cache(&mut self, max_entries: usize) -> Option<Box<VerdictCache>> {
+        Some(self.host.new_cache(max_entries))
+    }
+
+    #[inline]
+    fn swap_cache(&mut self, cache: &mut Option<Box<VerdictCache>>) {
+        std::mem::swap(self.host.cache(), cache);
     }
 
     fn prefetch(&self) {
