@@ -133,6 +133,14 @@ def numbered(keys, low_bits):
     return next((bytes.fromhex(key) for n, key in keys.items() if int(n) % 4 == low_bits), None)
 
 
+def packets_in(datagram):
+    while 0x40 <= datagram[0] <= 0xBF:
+        length = datagram[0] + 56
+        yield b"\xc4" + datagram[1:length]
+        datagram = datagram[length:]
+    yield datagram
+
+
 def decode(datagram, keys):
     assert datagram[0] == 0xC4, "not format 4"
     flags, numbers = datagram[1:3]
@@ -159,4 +167,5 @@ if __name__ == "__main__":
     check_published_vectors()
     given = json.load(sys.stdin)
     for text in given["datagrams"]:
-        print(json.dumps(decode(bytes.fromhex(text), given)))
+        for packet in packets_in(bytes.fromhex(text)):
+            print(json.dumps(decode(packet, given)))

@@ -13,6 +13,7 @@ use meshgate_wire::{
     offload::{Burst, Framing, VIRTIO_BYTES, expand, expand_bare},
     packet::{Arp, Ethernet, Ipv4, checksum::Sum},
     stream::{FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi, take_message},
+    tunnel::packets_in,
     vm::{Announcement, VmDatagram},
 };
 
@@ -35,6 +36,7 @@ pub fn mend(bytes: &mut [u8]) {
 pub fn packet(input: &[u8]) {
     let _ = black_box((Ethernet::parse(input), Arp::parse(input), Ipv4::parse(input)));
     let mut bytes = input.to_vec();
+    assert_eq!(packets_in(&mut bytes.clone()).map(|it| it.len()).sum::<usize>(), input.len());
     mend(&mut bytes);
     crate::ipv6::check(&mut bytes);
     let Ok(mut packet) = Ipv4::parse(bytes) else { return };

@@ -26,6 +26,7 @@
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
 //! | `paths` | which source port a packet leaves from |
+//! | `shared` | several packets in one datagram |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `escrow` | seals the keyrings that agents hand back after a restore |
@@ -54,6 +55,7 @@ mod sequence;
 mod session;
 #[cfg(test)]
 mod session_tests;
+mod shared;
 mod stamp;
 mod table;
 mod timestamps;
@@ -73,6 +75,7 @@ pub use objection::{Advice, Objection};
 pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
+pub use shared::{SharedDatagram, packets_in};
 pub use stamp::{Stamp, link_with_source, source_in};
 pub use timestamps::{PathSample, Timestamps};
 

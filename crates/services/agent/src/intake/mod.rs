@@ -26,7 +26,7 @@ use crate::{
     access::Access,
     cache::Cache,
     clock,
-    net::{Device, Sample, Source},
+    net::{Device, Sample, Source, unshare},
     role::{Edge, Origin, Role},
     worker::Worker,
 };
@@ -173,7 +173,8 @@ impl Intake {
         match source {
             Source::Tunnel | Source::ControlSocket => {
                 let has_more = self.inbox.fill_from(access.outbound().socket(source));
-                tunnel::take_all(self.inbox.drain(), (source, now), &mut self.dispatcher, access);
+                let packets = self.inbox.drain().flat_map(unshare);
+                tunnel::take_all(packets, (source, now), &mut self.dispatcher, access);
                 has_more
             }
             Source::RingDoorbell => [clock::slewed(); RING_BATCH].into_iter().all(|slewed| {

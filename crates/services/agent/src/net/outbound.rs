@@ -76,12 +76,11 @@ impl Outbound {
 
     /// An empty one for the same sockets.
     pub fn twin(&self) -> Self {
-        let twin = |socket: &Socket| socket.handle().into();
         Self::new(
             self.worker,
-            twin(&self.data),
-            twin(&self.control),
-            self.paths.iter().map(twin).collect(),
+            self.data.twin(),
+            self.control.twin(),
+            self.paths.iter().map(Socket::twin).collect(),
         )
     }
 
@@ -101,7 +100,7 @@ impl Outbound {
         self.seal_waiting();
         let socket = self.socket_for(datagram);
         socket.send(to, &[datagram]);
-        self.is_full |= socket.outbox.is_half_full();
+        self.is_full |= socket.is_half_full();
     }
 
     #[inline]
@@ -116,9 +115,9 @@ impl Outbound {
 
     #[inline]
     fn seal(&mut self, to: SocketAddr, mut sealer: Sealer, frame: &[u8]) {
-        let outbox = &mut self.path(sealer.path()).outbox;
-        outbox.push_with(to, |out| sealer.seal(out, |out| out.extend_from_slice(frame)));
-        self.is_full |= outbox.is_half_full();
+        let socket = self.path(sealer.path());
+        socket.push_with(to, |out| sealer.seal(out, |out| out.extend_from_slice(frame)));
+        self.is_full |= socket.is_half_full();
     }
 
     #[inline]
@@ -192,7 +191,7 @@ impl Outbound {
         match exit {
             Exit::Tunnel(to, mut sealer) => {
                 self.seal_waiting();
-                let outbox = &mut self.path(sealer.path()).outbox;
+                let outbox = self.path(sealer.path()).outbox();
                 for (index, data) in data.enumerate() {
                     let write = |out: &mut _| burst.write_segment(index, data, out);
                     outbox.push_with(to, |out| sealer.seal(out, write));

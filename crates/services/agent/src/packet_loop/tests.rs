@@ -96,7 +96,7 @@ impl ControlSide for Turns {
 
 fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
     let flags = "agent --role host --name a --dir d --runtime-dir r --credentials c \
-        --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0";
+        --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0 --share-datagrams";
     let (args, poll) = (Args::parse_from(flags.split_whitespace()), Poll::new().unwrap());
     // A pipe without a reader signals an error once, as such a TAP does.
     let (reader, writer) = io::pipe().unwrap();
@@ -158,4 +158,21 @@ fn a_costly_verdict_ends_its_turn_at_the_lock() {
     let mut decided = || dispatcher.end_turn(&mut access, |it| it.role.received.len()).1;
     let before = decided();
     assert!(before < 100 && decided() <= before + 1);
+}
+
+#[test]
+fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_were() {
+    let (_, _, worker) = start();
+    let (mut access, mut intake) = (Access::new(&worker, None), Intake::new(1));
+    let packets = [150, 140, 900].map(|length| [vec![0xc4], vec![0; length]].concat());
+    let socket = access.outbound().socket(Source::Tunnel).try_clone().unwrap();
+    packets.iter().for_each(|it| access.outbound().send(socket.local_addr().unwrap(), it));
+    access.outbound().flush();
+
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(socket.peek(&mut [0; 2_000]).unwrap(), packets.concat().len());
+    intake.read(Source::Tunnel, 10, &mut access);
+    let (count, received) = intake.end_turn(&mut access, |it| it.role.received.clone());
+    assert_eq!((count, received), (3, packets.concat()));
 }
