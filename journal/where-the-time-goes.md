@@ -12,6 +12,8 @@ The smallest cluster that carries the load has about 90 virtual machines of 4 co
 **The full load is still not held.** No run at 250,000 a second passed, before or after. The waits for strangers are gone, and the typical change is two to three times its limit on the better machines, where it was four to five.
 What stands in the way now is the machines' links: in every such run on those, at least one machine lost half of its cores, and its bare packets then queued for 14 s or more. At 100,000 a second the same machines pass.
 
+[Later runs with the packets in bundles](switch.md#on-many-machines) ended those queues, and showed what lies behind them.
+
 ## Every run
 
 All have 4,000 hosts and 16 gateways, and each is one run. The machines' network is a tunnel in user space, their processors differ by a factor of 2, and each cluster had other machines.
@@ -79,6 +81,9 @@ Their queues were nearly all on the way in, while half of their cores were idle 
 [Three pairs of runs](../docs/performance.md#4000-hosts-on-one-machine) at 20,000 a second show no gain in time beyond the noise, and 4 to 6% less CPU. The target of 600 µs had no attempt, and 50,000 a second was not run.
 One run had 998 moves between relays with no fault, where 0.4.0 had none. With 18 quiet cores, a stall of 592 ms gave 672 ms of silence, and nothing failed. On four busy cores the same script broke 670 and 3,012 connections.
 
+A later look for those 400 µs found nothing to remove. With 120 hosts at 7 connections a second each and the plain `release` agent, the kernel's switching and waking led the agents' profile with 22%. No function of ours had more than 2.4%.
+The gateways' probes of hosts are [5% of the packets](switch.md#where-the-packets-come-from). Nothing was changed, and the full fleet was not run again.
+
 **The agent's profile was void in those runs.** A new version changes every symbol, so it was recorded again. But that build had other Cargo settings, which change the symbols too. The committed one is a third, from a plain checkout, and has not been timed.
 
 ## 1,000 changes a second
@@ -97,7 +102,7 @@ Relays then use 0.7 of a core each, and hosts 91 cores for changes and probes. T
 
 ## Wrong guesses
 
-- **That stolen time was the price of waking a sleeping core.** A pure CPU load on all machines lost 1%, and the benchmark 14%. But keeping every core spinning made all worse, and the loss stayed. It follows the rate of packets.
+- **That stolen time was the price of waking a sleeping core.** A pure CPU load on all machines lost 1%, and the benchmark 14%. But keeping every core spinning made all worse, and the loss stayed. It seemed to follow the rate of packets, but [did not fall with them](switch.md#on-many-machines).
 - **That a short CPU test picks the good machines.** The worst two of the first run had passed it. Nor did one run pick them for the next: after the 16 worst were left out, others jammed.
 - **That 8 cores would absorb a stall.** They ended the full cores, and let each machine be given more packets than its tunnel carries.
 
