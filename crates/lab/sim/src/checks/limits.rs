@@ -1,5 +1,8 @@
 //! A listener never has more connections than its limit.
 
+use std::collections::BTreeSet;
+
+use meshgate_model::TenantId;
 use meshgate_sync::timing::Now;
 
 use super::{
@@ -9,7 +12,8 @@ use super::{
 };
 use crate::{
     Coverage,
-    workload::{Connection, History, Protocol},
+    scenario::ms,
+    workload::{Connection, Guests, History, Protocol, Side, Step},
 };
 
 /// A connection counts from its handshake to its latest packet. Its member's hosts must have had it for all that
@@ -37,4 +41,25 @@ pub fn check(
         coverage.count("balancer: a listener is at its limit");
     }
     Ok(())
+}
+
+/// How long a handshake that is never finished may keep its place, with room for its coarse timer.
+const HALF_OPEN: Now = ms(35_000);
+
+/// The most connections of a tenant's listener that its members' hosts can have a reason to count: those that have
+/// reached a member, less those whose whole close has.
+pub fn most_open(tenant: TenantId, guests: &Guests, now: Now) -> usize {
+    let have_passed = |step| {
+        let all = guests.sent.iter().filter(|it| it.has_arrived && it.side == Side::Client);
+        BTreeSet::from_iter(all.filter(|it| it.step == step).map(|it| it.connection))
+    };
+    let ended = &have_passed(Step::Close) & &have_passed(Step::LastAck);
+    let may_count = |(index, it): &(usize, &Connection)| {
+        is_balanced(it)
+            && (tenant_of(it), it.protocol) == (tenant, Protocol::Tcp)
+            && it.callee.is_some()
+            && (it.is_accepted || now < it.passed_at + HALF_OPEN)
+            && !ended.contains(index)
+    };
+    guests.connections.iter().enumerate().filter(may_count).count()
 }

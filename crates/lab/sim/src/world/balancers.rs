@@ -12,6 +12,7 @@ use crate::{
     checks::{
         Verdict,
         balancers::{Choice, config, is_balanced, tenant_of},
+        limits,
     },
     scenario::{Fault, RandomExt},
     workload::{self, ClientAction, Connection, Party, Protocol, Side, Step, balancer},
@@ -84,10 +85,11 @@ impl World {
         self.guests.can_talk(vm) && self.checks.silent_at.get(&vm).is_none_or(has_recovered)
     }
 
-    /// Whether a tenant's listener is at its limit, by its statistics.
+    /// Whether a tenant's listener is at its limit, both by its statistics and by what the guests have seen.
     fn is_full(&self, tenant: TenantId) -> bool {
         self.history.latest(tenant).and_then(config::limited).is_some_and(|(id, limit)| {
             self.machines.connections(ObjectRef { tenant, id }, self.io.now) >= limit
+                && limits::most_open(tenant, &self.guests, self.io.now) as u64 >= limit
         })
     }
 

@@ -291,7 +291,8 @@ impl World {
                     &mut self.coverage,
                 )?;
             }
-            balancers::judge(&arrival, all, &mut self.coverage)?
+            let stopped_at = party.map_or(Now::ZERO, |vm| self.guests.stopped_at(vm));
+            balancers::judge(&arrival, (all, stopped_at), &mut self.coverage)?
         } else {
             checks.isolation.arrived(&arrival, &self.history)?;
             checks.rests.arrived(party, (packet.mark, sent, connection))?;

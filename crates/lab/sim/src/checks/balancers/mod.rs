@@ -5,6 +5,7 @@ pub mod config;
 
 pub use choices::{Choice, Choices};
 use meshgate_model::{Id, TenantId, Version};
+use meshgate_sync::timing::Now;
 
 use super::{Arrival, Violation, require};
 use crate::Coverage;
@@ -95,10 +96,10 @@ fn is_expected(&Arrival { party, packet, sent, connection, .. }: &Arrival) -> bo
     }
 }
 
-/// Returns whether its receiver takes it.
+/// Returns whether its receiver takes it. That has last lost its sockets at `stopped_at`.
 pub fn judge(
     arrival: &Arrival,
-    all: &[Connection],
+    (all, stopped_at): (&[Connection], Now),
     coverage: &mut Coverage,
 ) -> Result<bool, Violation> {
     let &Arrival { party, packet, sent, connection, .. } = arrival;
@@ -128,6 +129,8 @@ pub fn judge(
     let callee = Some(Callee { party, from: packet.from, to: packet.to });
     let is_in_use = (packet.protocol, sent.side, connection.callee)
         == (Protocol::Tcp, Side::Client, None)
-        && all.iter().any(|it| (it.protocol, it.callee) == (Protocol::Tcp, callee));
+        && all.iter().any(|it| {
+            (it.protocol, it.callee) == (Protocol::Tcp, callee) && it.called_at >= stopped_at
+        });
     Ok(is_expected(arrival) && !arrival.is_unread && !is_in_use)
 }
