@@ -29,7 +29,7 @@ fn a_host_that_is_behind_logs_what_it_has_held_and_dropped() {
     let (mut world, client, _) = logged();
     world.edit(|cloud| cloud.delete(Cloud::INGRESS));
     world.cut(1, true);
-    world.edit(|cloud| cloud.add_network(0, 5, 1400));
+    world.edit(|cloud| cloud.add(0, Object::Network(Default::default())));
     let packet = world.packet(client, "10.0.0.6:22", Kind::Udp);
     assert_eq!(world.send(client, &packet), None);
     world.wait(300);
