@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use meshgate_client::{Request, Transport};
 use meshgate_launcher::{Cluster, Place, Role};
 use meshgate_pki::client_config_trusting;
@@ -73,8 +73,9 @@ fn spawn(
     else {
         return Ok(None);
     };
-    // The agent has that port number only for UDP.
-    let (options, metrics) = (cluster.options(), host.edge());
+    let options = cluster.options();
+    let metrics = cluster.layout().proxy_metrics(host);
+    let metrics = metrics.context("no port is left for a proxy; widen --ports")?;
     let mut command = vec![
         options.binaries.meshgate.display().to_string(),
         "proxy".into(),

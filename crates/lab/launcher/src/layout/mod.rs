@@ -196,6 +196,18 @@ impl Layout {
         self.places.iter().filter(move |place| place.machine == machine)
     }
 
+    /// Where a host's proxy serves `/metrics`: below the ports of the agents on its machine.
+    pub fn proxy_metrics(&self, host: &Place) -> Option<SocketAddr> {
+        let (agents, control): (Vec<&Place>, Vec<&Place>) =
+            self.on_machine(host.machine).partition(|place| place.id.role.is_agent());
+        let lowest = agents.iter().map(|place| place.address.port()).min()?;
+        let nth = agents.iter().position(|place| place.id == host.id)?;
+        let port = lowest.checked_sub(u16::try_from(nth + 1).ok()?)?;
+        let lab_end = self.ports.first + Self::LAB_PORTS;
+        let ends = control.iter().map(|place| place.address.port() + ports_of(place.id.role));
+        (ends.fold(lab_end, u16::max) <= port).then(|| SocketAddr::new(host.address.ip(), port))
+    }
+
     /// The `nth` of a machine's [`LAB_PORTS`](Self::LAB_PORTS).
     pub fn lab_address(&self, machine: usize, nth: u16) -> Option<SocketAddr> {
         let ip = self.machines.get(machine)?.address;
