@@ -14,6 +14,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
 - [joining](joining.md): who holds the secret, tokens that need no record, renewal, and packages under real systemd.
+- [containers](containers.md): one command for a role, one image, and relays that come and go.
 - [moving-in](moving-in.md): keeping Neutron's ids, a dry run on a copy of the store, and what must wait while Neutron still runs.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, what each family costs, and judges for both.
@@ -32,6 +33,14 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [stalling-relays](stalling-relays.md): cheap moves between relays, and relays that relapse.
 - [turns](turns.md): one busy tenant, and several API servers.
 - [reads](reads.md): a linearizable read in one round trip.
+- [switch](switch.md): bundling the packets between machines whose network charges for each one.
+- [quick-elections](quick-elections.md): noticing a frozen leader or relay within 50 ms.
+- [zones](zones.md): losing a whole zone, and four designs for a NAT record that outlasts one.
+- [packs](packs.md): a large tenant's snapshot, packed once for all who join.
+- [starts](starts.md): starts of relays and API servers at a million ports, and why there is no checkpoint.
+- [lists](lists.md): one catalog for every list's filters and order.
+- [address-log](address-log.md): an address log that lasts its 180 days.
+- [rotation-and-absent-hosts](rotation-and-absent-hosts.md): key rotation in a fleet that is never all connected.
 - [baseline](baseline.md): the first whole commit, and its figures.
 - [earlier-figures](earlier-figures.md): the benchmark's runs that later ones have replaced.
 - [figures-0.2.0](figures-0.2.0.md): every benchmark, as last run up to that release.
@@ -77,6 +86,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **Packets**
 
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
+- [stale-hosts](stale-hosts.md): carried streams and one version floor, in place of verdicts repeated for stale peers.
+- [verdict-cache](verdict-cache.md): a cache of verdicts in each worker, and what voids it.
 - [owners](owners.md): giving each feature of a host its own state, with the simulator's digests as proof.
 - [host-stages](host-stages.md): verdicts as data, and state machines for ports and migrations.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
