@@ -75,9 +75,9 @@ test: ## Run the lints and all tests, and count those that this machine cannot r
 # The steps of a stage run side by side, and each prints its output and its time when it has ended.
 STAGE := --no-print-directory --jobs --output-sync --keep-going
 test-steps:
-	@$(MAKE) $(STAGE) $(addprefix timed-step-,build fmt clippy python hooks guest etcd)
-	@$(MAKE) $(STAGE) $(addprefix timed-step-,computing waiting)
-	@$(MAKE) $(STAGE) timed-step-packaged
+	@status=0; for steps in 'build fmt clippy python hooks guest etcd' 'computing waiting' packaged; do \
+		$(MAKE) $(STAGE) $$(printf 'timed-step-%s ' $$steps) || status=1; \
+	done; exit $$status
 
 timed-step-%:
 	@began=$$(date +%s); $(MAKE_COMMAND) --no-print-directory step-$*; status=$$?; \

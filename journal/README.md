@@ -34,6 +34,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [turns](turns.md): one busy tenant, and several API servers.
 - [reads](reads.md): a linearizable read in one round trip.
 - [switch](switch.md): bundling the packets between machines whose network charges for each one.
+- [bursts](bursts.md): a burst of 20,000 ports, and why it was refused.
+- [rounds](rounds.md): what 1,000 changes a second cost relays and hosts.
 - [quick-elections](quick-elections.md): noticing a frozen leader or relay within 50 ms.
 - [zones](zones.md): losing a whole zone, and four designs for a NAT record that outlasts one.
 - [packs](packs.md): a large tenant's snapshot, packed once for all who join.
@@ -88,6 +90,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
 - [stale-hosts](stale-hosts.md): carried streams and one version floor, in place of verdicts repeated for stale peers.
 - [verdict-cache](verdict-cache.md): a cache of verdicts in each worker, and what voids it.
+- [shared-datagrams](shared-datagrams.md): several small packets in one datagram.
 - [owners](owners.md): giving each feature of a host its own state, with the simulator's digests as proof.
 - [host-stages](host-stages.md): verdicts as data, and state machines for ports and migrations.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
