@@ -85,11 +85,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot save usage, or who has a public address. Its log names the file and the cause."
       - alert: MeshgateAddressLogTooSmall
-        expr: meshgate_api_address_log_days_short > 0
+        expr: meshgate_api_address_log_shortfall_seconds > 0
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The address log of {{ $labels.instance }} will keep {{ $value }} days fewer than it should. Raise --ledger-file-gib, or lower --address-log-days."
+          summary: "The address log of {{ $labels.instance }} will keep {{ $value | humanizeDuration }} less than it should. Raise --ledger-file-gib, or lower --address-log-days."
       - alert: MeshgateAddressesNotFreed
         expr: meshgate_api_gateways_unconfirmed_seconds > 60
         for: 1m

@@ -39,7 +39,7 @@ pub struct Metrics {
     pub audit_skipped: Counter,
     pub audit_lost: Counter,
     pub ledger_failures: Counter,
-    pub address_log_days_short: Gauge,
+    pub address_log_shortfall_seconds: Gauge,
     pub usage_silent_hosts: Gauge,
     nova_events: Family<Label<&'static str>, Counter>,
     pub gateways_unconfirmed_seconds: Seconds,
@@ -89,10 +89,10 @@ impl Metrics {
                 "ledger_failures",
                 "Times that usage or the address log could not be saved",
             ),
-            address_log_days_short: add(
+            address_log_shortfall_seconds: add(
                 r,
-                "address_log_days_short",
-                "The days that the address log lacks room for, at the last day's rate",
+                "address_log_shortfall_seconds",
+                "The time that the address log lacks room for, at the last day's rate",
             ),
             usage_silent_hosts: add(
                 r,

@@ -348,8 +348,8 @@ impl Ledger {
             if let Ok((_, days)) = done {
                 self.engine
                     .metrics
-                    .address_log_days_short
-                    .set((wanted - days).ceil().max(0.0) as i64);
+                    .address_log_shortfall_seconds
+                    .set(((wanted - days) * 86_400.0).ceil().max(0.0) as i64);
                 *self.shortage.lock() = (days < wanted).then(|| {
                     format!(
                         "at the last day's rate, this API server's address log has room for {} of its {wanted} \
