@@ -35,7 +35,7 @@ pub mod state;
 mod steps;
 mod vlan_range;
 
-pub use catalog::{Catalog, Workers};
+pub use catalog::{Catalog, OneByOne, Workers};
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
     Reusable, Shared, Site, Whereabouts, Withheld,

@@ -21,7 +21,8 @@ pub trait Workers {
     ) -> Vec<R>;
 }
 
-struct OneByOne;
+/// Uses only the calling thread.
+pub struct OneByOne;
 
 impl Workers for OneByOne {
     fn map<T, R>(&self, items: Vec<T>, _: impl Fn(&T) -> usize, work: impl Fn(T) -> R) -> Vec<R> {

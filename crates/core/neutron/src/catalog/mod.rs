@@ -10,7 +10,7 @@ mod postings;
 
 use std::collections::BTreeSet;
 
-pub use build::Workers;
+pub use build::{OneByOne, Workers};
 pub(crate) use columns::Column;
 pub(crate) use matches::{Matches, Sieve};
 use meshgate_model::{Id, ObjectRef, TenantId};

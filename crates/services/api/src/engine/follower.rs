@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use meshgate_model::{HostId, Revision};
-use meshgate_neutron::Tenant;
+use meshgate_neutron::Workers;
 use meshgate_store::{Feed, side_by_side};
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
@@ -46,6 +46,19 @@ pub struct FleetReport {
     pub store_stale: Option<Duration>,
     pub relays: BTreeMap<usize, RelayState>,
     pub confirmed: BTreeMap<HostId, Revision>,
+}
+
+struct AllCores;
+
+impl Workers for AllCores {
+    fn map<T: Send, R: Send>(
+        &self,
+        items: Vec<T>,
+        size: impl Fn(&T) -> usize,
+        work: impl Fn(T) -> R + Sync,
+    ) -> Vec<R> {
+        side_by_side(items, size, work)
+    }
 }
 
 struct Follower {
@@ -143,13 +156,7 @@ impl Follower {
         let now = self.engine.now();
         match item {
             Feed::Reset(snapshot) => {
-                let changes = Vec::from_iter(&snapshot.tenants);
-                let built = side_by_side(changes, |it| it.records.len(), Tenant::whole);
-                self.cache.reset_to(
-                    &snapshot,
-                    built.into_iter().collect::<Result<_, _>>()?,
-                    now,
-                )?;
+                self.cache.reset_by(&AllCores, &snapshot, now)?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
                 thread::Builder::new().spawn(move || drop(snapshot))?;
