@@ -28,7 +28,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use meshgate_model::{ClearedEpochs, TenantId, Version};
-use meshgate_wire::stream::{Devices, FromAgent, Update};
+use meshgate_wire::stream::{Devices, FromAgent, Update, UpdateKind};
 use mio::{Events, Poll, Registry, Waker};
 
 use crate::{
@@ -45,11 +45,16 @@ const MAX_EVENTS: usize = 64;
 /// when the stream is busy or down.
 const MAX_QUEUED_REQUESTS: usize = 1024;
 
+/// A larger snapshot would keep packets waiting for half a millisecond or more, so its tables are built ahead.
+const LARGE_SNAPSHOT_BYTES: usize = 128 << 10;
+
 type Read = Box<dyn FnOnce(&mut dyn Inspect, &mut Tunnel) + Send>;
 
 enum Job {
     /// The config is sent back once it is in use, so that the control thread also frees it.
     Apply(OwnedConfig, SyncSender<OwnedConfig>),
+    /// One step for the update at this place. The answer says whether there was one.
+    BuildAhead(OwnedConfig, usize, SyncSender<(OwnedConfig, bool)>),
     Inspect(Read),
     Watches(crate::role::WatchNews, SyncSender<()>),
     /// The control thread has failed. An agent that can take no more config must not run on.
@@ -143,6 +148,11 @@ impl ControlSide for ControlThread {
                 config.apply_to(worker);
                 let _ = done.send(config);
             }
+            Job::BuildAhead(config, at, done) => {
+                let (head, entries) = &config.updates[at];
+                let has_stepped = worker.role.build_ahead(&Update { entries, ..*head });
+                let _ = done.send((config, has_stepped));
+            }
             Job::Watches(news, done) => {
                 worker.tell_of_watches(news);
                 let _ = done.send(());
@@ -193,7 +203,15 @@ impl Workers for RemoteWorker {
     }
 
     fn apply(&mut self, config: Config<'_>) {
-        self.call(|done| Job::Apply(OwnedConfig::copy(config), done));
+        let mut owned = OwnedConfig::copy(config);
+        for (at, update) in config.updates.iter().enumerate() {
+            let mut goes_on =
+                update.kind == UpdateKind::Snapshot && update.entries.len() > LARGE_SNAPSHOT_BYTES;
+            while goes_on {
+                (owned, goes_on) = self.call(|done| Job::BuildAhead(owned, at, done));
+            }
+        }
+        self.call(|done| Job::Apply(owned, done));
     }
 
     fn inspect<T: Send + 'static>(

@@ -20,7 +20,8 @@ const DATAPATH: &[&str] = &[
 const HOST: &[&str] = &[
     "tenants",
     "clock config gateways hints meters queue reach",
-    "sink view commit apply review",
+    "sink view commit ahead",
+    "apply review",
     "output discovery broadcast trunks firewall_log",
     "burst verdict source_guard",
     "contact context floor addresses bridge metering neighbours qos renewal",

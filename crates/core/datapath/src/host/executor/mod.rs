@@ -61,6 +61,7 @@ use meshgate_wire::tunnel::Peers;
 
 use super::{
     addresses::Addresses,
+    ahead::Ahead,
     apply::Waiting,
     balancer::Balancer,
     bridge::Bridge,
@@ -96,6 +97,7 @@ pub struct Executor {
     pub config: Config,
     pub ports: LocalPorts,
     waiting: Waiting,
+    ahead: Ahead,
     pub flows: FlowTable,
     pub queues: Queues,
     pub gateways: Gateways,
@@ -140,6 +142,7 @@ impl Executor {
             config,
             ports: LocalPorts::restore(&flows, seed),
             waiting: Waiting::default(),
+            ahead: Ahead::default(),
             flows,
             queues: Queues::default(),
             gateways: Gateways::new(seed),

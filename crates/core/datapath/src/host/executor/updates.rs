@@ -12,6 +12,10 @@ use crate::{
 };
 
 impl Executor {
+    pub fn build_ahead(&mut self, update: &Update<'_>) -> bool {
+        self.ahead.step(update, &mut self.config, &self.ports)
+    }
+
     /// Takes an update into the tables. Returns the local ports that it concerns.
     pub fn apply(&mut self, update: &Update<'_>, sink: &mut dyn Sink) -> Vec<PortIndex> {
         let Self { config, ports, waiting, flows, nonces, .. } = self;
@@ -21,7 +25,8 @@ impl Executor {
             self.gateways.replace(&fleet.gateways, |id| fleet.rank(id));
             ports.iter().map(LocalPort::index).collect()
         } else {
-            apply_tenant(config, (ports, waiting), (flows, nonces.draw()), update)
+            let draft = self.ahead.take(update, ports);
+            apply_tenant(config, (ports, waiting), (flows, nonces.draw()), (update, draft))
         };
         self.qos.follow(&view!(self), update.tenant);
         self.follow_balancers(update, sink);

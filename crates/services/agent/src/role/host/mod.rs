@@ -126,6 +126,10 @@ impl Role for HostShell {
         }
     }
 
+    fn build_ahead(&mut self, update: &Update<'_>) -> bool {
+        self.host.build_ahead(update)
+    }
+
     fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         // The relay client has checked the order of versions already, so this would be a bug.
