@@ -11,13 +11,14 @@ The relay, the hosts and the store's three members shared four cores of a busy v
 | | the last host is served | sent to each | the relay's CPU |
 |---|---|---|---|
 | 0.4.0, in an earlier run on six cores | 20.9 s | 23.8 MB | |
-| with packs, two runs | 3.4 s; 4.2 s | 4.55 MB | 3.4 s; 3.6 s |
+| with parts, one run | 26.1 s | 22.35 MB | 18.1 s |
+| with packs, four runs | 3.4; 4.2; 4.1; 3.8 s | 4.55 MB | 3.4; 3.6; 2.8; 2.6 s |
 
-A host then needs 0.22 s of its own core to unpack and decode that.
+A host then needs 0.22 to 0.25 s of its own core to unpack and decode that, against 0.21 without packs. It counted 370,511 objects either way.
 
-**The target is missed, and what stands in the way is the bytes.** The relay's one thread is busy throughout, and sends 2.3 GB. In a profile, packing took about 1% of that thread,
+**The target is missed, and what stands in the way is the bytes.** The relay's one thread needs 2.6 s or more to send 2.3 GB. In a profile, packing took about 1% of that thread,
 finding each host's packs and own ports about a fifth, and most of the rest was copying and the kernel's TCP. To send 2.3 GB in 1.5 s also takes a link of 12 Gbit/s.
-The time falls with the number of relays, so these 500 hosts would need three. Fewer bytes would take a format that knows a port's fields, and names each host once.
+The time falls with the number of relays, so these 500 hosts would need two or three. Fewer bytes would take a format that knows a port's fields, and names each host once.
 
 ## The design
 

@@ -6,6 +6,7 @@ keep the store busy for a long time. A relay that read the store again also buil
 ## The result
 
 `benchmarks/growth/run.py starts`, with 2.8 million keys in a database of 850 MiB. The new process and all three members shared four cores of a busy virtual machine.
+One tenant lacks some of its floating IPs, since that growth met an unknown outcome and did not yet ask again. It sent no idempotency keys either, so the store held no saved replies.
 The store's CPU includes its own comparisons of the members, which took up to a core meanwhile. An API server also waits 4 s for agents, since nearly all are absent here, but it builds its copy in that time.
 
 | each figure is one run | relay: s; its CPU; the store's | API server: s; its CPU; the store's |
@@ -14,9 +15,12 @@ The store's CPU includes its own comparisons of the members, which took up to a 
 | a listing, and all cores; beside a compiler | 19.7; 23.6; not read | 23.9; 39.6; not read |
 | and a smaller set of keys, sorting by numbers, and maps built from sorted entries; beside a compiler | 7.3; 11.2; 8.4 | 15.7; 29.8; 17.3 |
 | the same, again | 5.3; 9.7; 7.2 | 10.8; 24.3; 11.4 |
+| with the [lists' catalog](lists.md), which an API server also builds on all cores | 8.0; 11.8; 9.2 | 26.8; 47.5; 28.7 |
+| the same, again | 5.7; 7.2; 8.4 | 17.4; 33.4; 8.7 |
+| and again | 7.8; 9.3; 9.1 | 15.3; 31.7; 7.9 |
 
-**Both targets are missed on four shared cores.** A relay's start takes 17 s of CPU with the store's, so four cores need 4.2 s at least, and an API server's 36 s need 9.
-I did not run it with the store on other machines, as in a real cloud. The relay's own share would then take 2.4 s of four cores, and the API server's 6, if nothing waited.
+**Both targets are missed on four shared cores.** At best a relay's start takes 16 s of CPU with the store's, so four cores need 4 s, and an API server's 40 s need 10.
+I did not run it with the store on other machines, as in a real cloud. The relay's own share would then take 1.8 s of four cores, and the API server's 8, if nothing waited.
 
 ## What changed
 
@@ -33,7 +37,7 @@ A relay does all of it beside its fan-out, which then swaps the copies in one st
 ## Why there is no checkpoint
 
 A checkpoint would save reading, but not building, and it must be confirmed by the store all the same. It was not built. From the figures above it would save the store's 7 s of CPU and perhaps 2 of the reader's,
-which might just meet the targets on these four cores. With the store on its own machines, it would save little more than the time that a listing takes.
+which on these four cores might just meet the relay's target, but not the API server's. With the store on its own machines, it would save little more than the time that a listing takes.
 
 Against that, it needs a folder on each relay and keeps every tenant's keys there. It must be told from an old disk, another cloud's file, and a store that has gone back and used the same revisions again.
 The store keeps minutes of history, and a full one only seconds, so a checkpoint would often be too old to watch from. It would then need a second way to catch up, tenant by tenant.
@@ -46,4 +50,5 @@ And it does nothing for a new machine, or after a restore, which is when every r
 - Sorting entries by their keys waited for memory, about 3 s in each start. They are now sorted by the numbers in their keys.
 - The largest single cost that is left is the kernel's clearing of fresh pages: a third of a relay's CPU. A relay decodes every record before it encodes any, and so peaks at 2.5 GiB to keep 1.0.
   Building each tenant straight from its raw entries would save most of that. But the feed would then learn of a record that it cannot decode only from its reader.
+- An API server's profile is flat. About a sixth of its building is on one thread, and the catalog raises its peak from 5.0 GiB to 6.6.
 - A relay still takes in the global keys, of which it uses two.
