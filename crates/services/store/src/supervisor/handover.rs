@@ -3,6 +3,9 @@
 //! Every write waits for the leader's disk and CPU, and for only a majority of the followers. So each
 //! follower's supervisor compares the members. If a majority would be far quicker than the leader, the first
 //! of those takes over. Where all are as slow, as under overload, the leader stays.
+//!
+//! A leader that is only somewhat slower may owe that to its machine or to its load. Only a trial tells which, so
+//! each member makes one, seldom.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -24,6 +27,13 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader is starved or far away from this round trip on, if a majority is so many times as quick.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(25);
 const QUICKER: u32 = 4;
+
+/// The same for a trial, however busy the leader is. It must be so at most judgments for about 10 s.
+const MILD_ROUND_TRIP: Duration = Duration::from_millis(6);
+const MILDLY_QUICKER: u32 = 2;
+const JUDGMENTS_FOR_TRIAL: u32 = 200;
+/// Slowness that follows the leadership passes it round the members once in this time.
+const TRIAL_PAUSE: Duration = Duration::from_secs(600);
 
 const JUDGING_PAUSE: Duration = Duration::from_millis(50);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +57,34 @@ impl Pace {
         let is_quicker = leader.is_held_up() && self.round_trip * QUICKER < leader.round_trip;
         !is_held_up && (has_better_disk || is_quicker)
     }
+
+    fn might_lead_better_than(self, leader: Self) -> bool {
+        let is_quicker = self.round_trip * MILDLY_QUICKER < leader.round_trip;
+        leader.round_trip >= MILD_ROUND_TRIP && is_quicker && !self.vitals.has_slow_disk()
+    }
+}
+
+/// Whether this member should try leading in place of a leader that is somewhat slower.
+#[derive(Default)]
+pub(super) struct Trials {
+    score: u32,
+    last_at: Option<Instant>,
+}
+
+impl Trials {
+    fn is_due(&mut self, might_lead_better: bool, now: Instant) -> bool {
+        let is_rested = self.last_at.is_none_or(|at| at + TRIAL_PAUSE <= now);
+        self.score = if might_lead_better && is_rested {
+            self.score + 1
+        } else {
+            self.score.saturating_sub(2)
+        };
+        let is_due = self.score >= JUDGMENTS_FOR_TRIAL;
+        if is_due {
+            *self = Self { score: 0, last_at: Some(now) };
+        }
+        is_due
+    }
 }
 
 /// Runs while this member follows `leader`, in the term of `status`.
@@ -57,11 +95,14 @@ pub(super) async fn relieve(supervisor: &Supervisor, status: &Status, leader: us
         loop {
             sleep(JUDGING_PAUSE).await;
             let paces = paces.lock().clone();
-            if successor(&paces, leader) != Some(config.me) {
+            let is_next = |is_better| successor(&paces, leader, is_better) == Some(config.me);
+            let might = is_next(Pace::might_lead_better_than);
+            let is_trial = supervisor.trials.lock().is_due(might, Instant::now());
+            if !is_trial && !is_next(Pace::would_lead_better_than) {
                 continue;
             }
             let (name, pace) = (&members[leader].name, paces[leader]);
-            tracing::warn!(?pace, "the leader {name} is far slower than a majority; taking over");
+            tracing::warn!(?pace, "the leader {name} is slower than a majority; taking over");
             supervisor.metrics.handovers.inc();
             let ask = async {
                 // Such a leader takes two more syncs to hand over. It sends entries only between syncs, so
@@ -99,10 +140,13 @@ async fn measure(supervisor: &Supervisor, member: usize, paces: &Mutex<Vec<Optio
 }
 
 /// Who should take over, given what is known of each member.
-fn successor(paces: &[Option<Pace>], leader: usize) -> Option<usize> {
+fn successor(
+    paces: &[Option<Pace>],
+    leader: usize,
+    is_better: fn(Pace, Pace) -> bool,
+) -> Option<usize> {
     let slow = paces[leader]?;
-    let is_better =
-        |member: &usize| paces[*member].is_some_and(|it| it.would_lead_better_than(slow));
+    let is_better = |member: &usize| paces[*member].is_some_and(|it| is_better(it, slow));
     let better = Vec::from_iter((0..paces.len()).filter(is_better));
     better.first().copied().filter(|_| better.len() >= majority(paces.len()))
 }
@@ -140,7 +184,25 @@ mod tests {
             ("a follower is slow", vec![well, slow_disk, starved], None),
             ("one of five is unfit too", vec![slow_disk, starved, well, well, well], Some(2)),
         ] {
-            assert_eq!(successor(&paces, 0), expected, "{case}");
+            assert_eq!(successor(&paces, 0, Pace::would_lead_better_than), expected, "{case}");
         }
+    }
+
+    #[test]
+    fn a_busy_leader_that_stays_somewhat_slower_is_replaced_for_a_trial_once_in_ten_minutes() {
+        let (began, well, mut trials) = (Instant::now(), pace(300, 1, 3, 40), Trials::default());
+        let mut judgments = 0..;
+        let mut count = |leader_ms: fn(u32) -> u64, seconds: usize| {
+            let is_trial = |&nth: &u32| {
+                let paces = [pace(300, 1, leader_ms(nth), 140), well, well];
+                let might = successor(&paces, 0, Pace::might_lead_better_than) == Some(1);
+                trials.is_due(might, began + nth * JUDGING_PAUSE)
+            };
+            judgments.by_ref().take(20 * seconds).filter(is_trial).count()
+        };
+        assert_eq!(count(|_| 5, 600), 0, "it is hardly slower");
+        assert_eq!(count(|nth| if nth % 200 < 100 { 10 } else { 3 }, 600), 0, "only now and then");
+        assert_eq!((count(|_| 10, 9), count(|_| 10, 2)), (0, 1));
+        assert_eq!((count(|_| 10, 590), count(|_| 10, 30)), (0, 1));
     }
 }

@@ -83,6 +83,7 @@ pub(super) struct Supervisor {
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
     pub leaderless: Mutex<Option<Leaderless>>,
+    pub trials: Mutex<super::handover::Trials>,
     /// Where etcd takes clients while it is on probation.
     pub private_address: Mutex<Option<SocketAddr>>,
     /// When a linearizable read through this etcd last succeeded.
@@ -121,6 +122,7 @@ impl Supervisor {
             forced_fleet: Mutex::default(),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
+            trials: Mutex::default(),
             private_address: Mutex::default(),
             worked_at: Mutex::default(),
             is_disputed: Mutex::default(),
