@@ -209,9 +209,7 @@ impl Router {
 
     /// Whether no member has a leader, and that is known from more than silence.
     pub fn is_down(&self) -> bool {
-        let probes = self.probes.borrow();
-        let says_so = |probe: &Probe| !matches!(probe, Probe::Pending | Probe::Silent);
-        choose(&probes).is_none() && probes.iter().any(says_so)
+        is_down(&self.probes.borrow())
     }
 
     /// Asks for fresh probes and gives them a moment, before a retry.
@@ -320,6 +318,12 @@ fn blame_slow_disks(members: Vec<(MemberStatus, Option<Vitals>)>) -> Vec<MemberS
     members.into_iter().map(blame).collect()
 }
 
+/// A near member's refusal comes before the others' handshakes are over, so each must have been tried.
+fn is_down(probes: &[Probe]) -> bool {
+    let is_pending = probes.iter().any(|probe| matches!(probe, Probe::Pending));
+    !is_pending && choose(probes).is_none() && probes.iter().any(|it| !matches!(it, Probe::Silent))
+}
+
 fn choose(probes: &[Probe]) -> Option<Choice> {
     let serving = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
         Probe::Up(_, status, round_trip) if status.is_serving() => {
@@ -416,5 +420,17 @@ fn describe(address: &str, probe: &Probe) -> MemberStatus {
             },
             ..unknown
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_members_refusal_does_not_show_the_store_down_before_the_others_were_tried() {
+        let beside = |other: Probe| is_down(&[Probe::Down("refused".into()), other.clone(), other]);
+        assert_eq!([Probe::Pending, Probe::Silent].map(beside), [false, true]);
+        assert!(!is_down(&[Probe::Silent, Probe::Silent]));
     }
 }
