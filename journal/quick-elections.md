@@ -30,6 +30,8 @@ No write was lost in an election before, either: it is sent again, and its guard
 It starts at its most, and for the store it does so in each term. That bounds the harm with no further rule: a second quick election needs about 10 s of punctual answers first.
 It also means that the short-lived clusters of the tests mostly see the old times. A relay on a noisy machine now gets twice the 60 ms that it had.
 
+**A flaw of the first version,** found by reading it again: with a steady round trip of 40 ms, each halving took the patience below that until the next answer. It now never falls below what the latest answer needed.
+
 Options that were not built:
 
 - *Doubling after each false alarm.* It learns only from elections, and a late answer says the same for free.
@@ -48,7 +50,7 @@ The runs have 30 hosts and 33 changes a second, so a fault may meet no change at
 | the zone dies | 236 | **419** |
 | false alarms in 39 calm s: elections; moves | 0; 0 | 0; 22 |
 
-In the worse run the election began about 0.1 s after the kill, and the write was saved 0.25 s after that. The cause was not found. The benchmark erases the zone's disks on the same cores just then.
+In the worse run the election began about 0.1 s after the kill, and the write was saved 0.25 s after that. The cause was not found. The benchmark erases the zone's disks on the same cores just then. A second run, with 20 hosts as four machines, gave 114.
 The 22 moves came within a quarter of a second, from all of the zones' relays.
 
 `corvale-failover` gave 49 and 123 for a leader that dies and freezes, 71 and 112 for a relay, and 46 and 135 for half of the control plane. Its median change took 25.
@@ -63,3 +65,15 @@ A script outside the benchmark makes one change of each kind 3 ms after the faul
 | the zone dies | 104 | 80 | 144 | 155 | **543** |
 
 Its relays have no zone, so the other zones' hosts had to leave them. The returning zone starts on the survivors' cores, which may explain the last column.
+
+In the benchmark the zone's *return* cost more than its loss, 0.8 and 1.1 s. Those calls went to the returning API server, which listens after 200 ms if the store is under 32 MiB,
+and needed 0.85 s to read it on the crowded cores. A large store keeps it shut until it has read that. Reading that code showed a race: the refusal of the zone's own member,
+which is still down, could come before any other member's handshake, and made the server take the store for down and listen at once. Every member must now have been tried.
+
+## A leader that is only somewhat slower
+
+On many machines, one leader had bare round trips of 8 to 12 ms where the others had 3, and every transaction took 33 ms for a whole run. It was never relieved: it answered within 25 ms,
+and it was busy, so its slowness might have followed the leadership. No measurement from outside tells a slow machine from a loaded one. A handover does, and is cheap.
+So a member takes over on trial after about 10 s of that, once in 10 minutes at most.
+
+With the leader's etcd stopped for 22 ms in every 25, the median change took 27 to 51 ms in each second. The trial came after 13 s, and from then on it took 8 to 12. That is one run, and it has not been tried on many machines or under overload.
