@@ -24,7 +24,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::engine::{Engine, Event};
+use crate::engine::{Engine, Event, terms::Terms};
 
 /// A relay reports at least twice a second.
 const SILENCE_TIME: Duration = Duration::from_secs(2);
@@ -57,11 +57,12 @@ impl Links {
         engine: &Arc<Engine>,
         tasks: &mut JoinSet<anyhow::Result<()>>,
     ) -> Self {
-        let linked = Arc::default();
+        let (linked, terms) = (Arc::default(), Terms::start(engine, tasks));
         let start = |(index, address): (usize, &String)| {
             let (sender, questions) = mpsc::channel(MAX_QUEUED_QUESTIONS);
             let (address, linked) = (address.clone(), Arc::clone(&linked));
-            let link = Link { index, address, linked, engine: engine.clone(), questions };
+            let (engine, terms) = (engine.clone(), terms.clone());
+            let link = Link { index, address, linked, engine, terms, questions };
             tasks.spawn(link.run(credentials.client_config().into()));
             sender
         };
@@ -139,6 +140,7 @@ struct Link {
     /// The addresses of all this server's working links.
     linked: Arc<Mutex<BTreeSet<String>>>,
     engine: Arc<Engine>,
+    terms: Arc<Terms>,
     questions: mpsc::Receiver<Question>,
 }
 
@@ -224,6 +226,10 @@ impl Link {
                 self.engine.metrics.range_asks.inc();
                 // A made-up tenant must not get a write queue. A host repeats what goes unanswered.
                 if self.engine.latest().is_some_and(|view| view.tenant(ask.port.tenant).is_some()) {
+                    if ask.term.is_some() {
+                        self.terms.ask(host, ask, self.engine.now());
+                        return Ok(());
+                    }
                     let write = Write { work: Work::Ranges(host, ask), key: None, limited: true };
                     self.engine.write_unattended(write);
                 }

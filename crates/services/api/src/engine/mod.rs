@@ -7,6 +7,7 @@ mod limited;
 mod outbox;
 mod queues;
 mod sharing;
+pub mod terms;
 
 use std::{
     sync::Arc,
