@@ -155,6 +155,8 @@ fn a_lost_zone_is_hit_at_once_and_no_change_needs_it_meanwhile() {
     let Victims::Agents(lost) = &agents.victims else { panic!("no agents") };
     assert_eq!(lost.len(), 67 + 1);
     let is_lost = |vm, at| plan.host_at(vm, at).is_some_and(|host| lost.contains(&host));
+    let is_down = |at| plan.is_down_with_zone(lost[0], at);
+    assert_eq!([agents.at - 1, agents.at, agents.until].map(is_down), [false, true, false]);
     let mut relaunched = 0;
     for change in plan.changes.iter().filter(|it| (agents.at..agents.until).contains(&it.at)) {
         match change.action {

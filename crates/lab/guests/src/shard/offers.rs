@@ -118,7 +118,9 @@ impl Shard {
 
     fn start(&mut self, offer: Offer, due: Time) {
         let (Offer::Allowed(call, _) | Offer::Denied(call) | Offer::Hostile(call, _)) = offer;
-        if self.guests.is_moving(call.caller) {
+        let host = call.caller.vm().and_then(|vm| Some(self.guests.get(vm)?.host));
+        let is_down = |host| self.world.plan.is_down_with_zone(host, due.max(0).cast_unsigned());
+        if self.guests.is_moving(call.caller) || host.is_some_and(is_down) {
             return;
         }
         self.oracle.offered(due, self.now);

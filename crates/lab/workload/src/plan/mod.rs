@@ -147,6 +147,16 @@ impl Plan {
         fleet.is_in_lost_zone(agent.checked_sub(fleet.hosts).unwrap_or(agent))
     }
 
+    /// Whether a host is dead or frozen together with its zone. Its VMs then are too.
+    pub fn is_down_with_zone(&self, host: HostIx, at: Micros) -> bool {
+        let stops_zone = |fault: &&Fault| {
+            fault.victims == Victims::Control(crate::spec::Target::Zone)
+                && fault.kind != FaultKind::Cut
+        };
+        self.is_in_lost_zone(host)
+            && self.faults.iter().filter(stops_zone).any(|it| (it.at..it.until).contains(&at))
+    }
+
     /// Whether an agent's zone is lost while a change that is due `at` is made or checked, or was just before.
     /// Such a change is planned without it, as Nova schedules around a dead zone.
     pub fn is_lost_around(&self, agent: HostIx, at: Micros) -> bool {
