@@ -10,7 +10,25 @@ The store's members are dealt to the zones when the fault begins, so that the le
 
 With a third of the hosts gone and eight probes for each change, nearly every change would have needed a dead host. So the planner schedules around the zone, as Nova does.
 A relaunch is a deletion and a boot with the same addresses. Nova would bind the same port again, which the benchmark cannot yet judge.
-The lost VMs go on calling, which real ones would not, and a killed process resets its connections, which a machine without power does not. The pause is the nearer of the two faults.
+At first the lost VMs went on calling, and 12 s of their calls arrived at once when the zone woke. They no longer do.
+A killed process resets its connections, which a machine without power does not. The pause is the nearer of the two faults.
+
+## On many machines
+
+The question was what a zone's loss and return cost at full size. One run had 4,000 hosts on 93 machines, at 50,000 connections a second, before the [quicker detectors](quick-elections.md).
+**It failed,** with 155 late changes, 5,997 broken connections and 39,988 that never completed, and no other violation. It cannot judge the 300 ms: machines lost up to 6 cores to their hypervisor,
+bare round trips took up to 5.2 s, and each calm second before the first fault had a change of 0.4 to 2.5 s. In 39 calm seconds it had 2 elections and 8,868 moves between relays.
+
+One thing in it was plainly ours. From the moment that the zone came back with empty disks until the run ended 18 s later, 20 to 85% of each second's writes were refused.
+Each of its ports had lost its table, so 26,000 asked for a term, and repeated that every second to one API server after another. Those requests counted towards their tenants' shares of the backlog.
+
+| option | why not |
+|---|---|
+| a share of their own in the backlog | thousands of tenants would still stand in line for the store, ahead of each write |
+| a small limit, and drop the rest | hosts repeat in step, so each second would get only the limit's worth |
+| **a line in front of the write queues** | chosen. It keeps one request for each port, and passes on 128 at a time, tenant by tenant |
+
+TERMS
 
 ## How a relay's zone reaches an agent
 
