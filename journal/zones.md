@@ -28,7 +28,15 @@ Each of its ports had lost its table, so 26,000 asked for a term, and repeated t
 | a small limit, and drop the rest | hosts repeat in step, so each second would get only the limit's worth |
 | **a line in front of the write queues** | chosen. It keeps one request for each port, and passes on 128 at a time, tenant by tenant |
 
-TERMS
+On one machine, 5,000 ports of 600 tenants came back under 13 writes a second. Other work took over half of the four cores, so the benchmark called these runs invalid. Each is one run.
+
+| | saved | refused | unknown | p99 of a write, ms |
+|---|---|---|---|---|
+| before | 94 | 160, of which those that were read were mostly 429 | 24 | 4,068 |
+| with the line | 212 | 17, within about 2 s; those that were read were 503 | 0 | 1,974 |
+
+All 5,000 got their terms in both. An earlier pair, with boots and their probes too, was so short of CPU that it showed no gain: 160 were refused before, and 190 after.
+Why the store confirmed nothing for those 2 s was not traced.
 
 ## How a relay's zone reaches an agent
 
