@@ -30,7 +30,7 @@ Nothing waits: a socket is flushed after as many packets as before, and at the e
 
 ## One host
 
-The benchmark of small packets in `benchmarks/one-host`, with one worker on each host, TAP devices and the cache of verdicts. No real NIC was used. The same program ran with and without the flag, alternately, three times each.
+`benchmarks/one-host/packets.py meshgate meshgate,--share-datagrams`, with one worker on each host, TAP devices and the cache of verdicts. No real NIC was used. The same program ran with and without the flag, alternately, three times each.
 Other work kept the machine at a load of 130 on 32 cores, so all rates are low, and only large differences mean anything.
 
 | thousands a second | without | with |

@@ -208,7 +208,7 @@ def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
     role, edge = ("gateway", tun) if machine == "gw" else ("host", f"--taps --runs {home}/runs")
     identity = f"{machine}-{shard} --role {role} --tunnel {tunnel}"
     rig.shell(f"{rig.programs}/meshgate enrol {identity} --dir {rig.folder} --out {home}")
-    flags = " ".join(f"{name}={value}" for name, value in site.options.items() if name.startswith("--"))
+    flags = " ".join(f"{name}={value}".removesuffix("=") for name, value in site.options.items() if name.startswith("--"))
     command = f"""{site.options.get("agent", rig.programs / "meshgate-agent")} --name {identity} {edge} {flags}
         --relays {rig.agents["host-0"].flag("--relays")} --credentials {home}/credentials
         --dir {home}/data --runtime-dir {home}/run --admin-socket {home}/admin""".split()
