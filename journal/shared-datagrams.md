@@ -5,7 +5,7 @@
 A small packet's trip through two kernels' UDP costs more than its verdict and its cipher together. The kernel's segmentation offload saves that trip only for a run
 of equal sizes to one peer, and the packets of many flows differ by a few bytes. It was also hoped that fewer datagrams would let [the main job](where-the-time-goes.md) hold on machines whose links jam.
 
-**It gives a busy host about 40% more small packets and connections. It gives the main job nothing.**
+**It gave a busy host 19 to 58% more small packets, on a crowded machine. It gives the main job nothing.**
 
 ## The options
 
@@ -42,6 +42,20 @@ Other work kept the machine at a load of 130 on 32 cores, so all rates are low, 
 | a round trip's p50, in µs | 44; 45; 59 | 41; 46; 46 |
 
 No packet was lost. Large packets are never joined, so their row shows the noise: 18% between the medians.
+
+Two later sets were worse disturbed: other programs ran on the same four cores, and left an agent about half of its own.
+
+| medians, in thousands a second | three pairs: without; with | four pairs: without; with | there, the sender's µs for each |
+|---|---|---|---|
+| 120,000 flows | 66; 78 | 56; 88 | 11.4; 6.5 |
+| connections | 7.0; 9.1 | 8.4; 8.7 | 58; 49 |
+| one flow | 98; 88 | | |
+| 1,384 bytes | 125; 95 | 95; 75 | 5.9; 5.9 |
+| 120,000 flows in through a gateway | 81; 82 | | |
+
+So the gain for small packets held in every set, and that for connections is less sure. Large packets were slower with the flag in these two sets, and faster in the first, at an equal cost where that was recorded.
+They are copied once more, so time them on a quiet machine before the flag becomes the default. The gateway was not the bottleneck of its row, but the host behind it used 0.36 cores in place of 0.71.
+In one of the ten runs with the flag, 1,387 connections were unfinished 100 ms after the end. No run without it had any. That was not traced, and a stall of those cores would look the same.
 
 ## The main job
 
