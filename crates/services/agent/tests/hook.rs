@@ -35,3 +35,14 @@ fn the_wrapper_never_fails_and_passes_on_only_the_output_of_a_success() {
     }
     assert_eq!(output("qemu.d", Some("printf '<a b=\"%%s\"/>'")), "<a b=\"%s\"/>");
 }
+
+#[test]
+fn the_wrapper_finds_the_name_in_any_file_that_starts_the_agent() {
+    let dir = tempfile::tempdir().unwrap();
+    let wrapper = fs::read_to_string(WRAPPER).unwrap().replace("/etc/meshgate/", "");
+    for line in ["NAME=h", "\u{feff}NAME=h\r", " NAME = 'h'", "export NAME=\"h\" # it's new"] {
+        fs::write(dir.path().join("meshgate.env"), format!("{line}\nAGENT=echo\n")).unwrap();
+        let output = Command::new("sh").current_dir(&dir).args(["-c", &wrapper]).output().unwrap();
+        assert!(output.stdout.starts_with(b"hook --name h --runs"), "{line:?}: {output:?}");
+    }
+}

@@ -1,4 +1,5 @@
 //! `meshgate.env`, which `meshgate run` reads. It has the syntax of systemd's environment files.
+//! As in a shell, a line may also begin with `export`, and end in a comment.
 
 use std::{collections::BTreeMap, fmt, net::IpAddr, net::SocketAddr, path::Path, str::FromStr};
 
@@ -125,10 +126,21 @@ impl Settings {
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(SETTINGS_FILE);
         let read = || match path.try_exists()? {
-            true => meshgate_input::read_text(&path)?.parse(),
+            true => Self::decode(&std::fs::read(&path)?),
             false => Ok(Self::default()),
         };
         read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// As with systemd, a comment may be in any encoding.
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let settings: Self = meshgate_input::clean(&String::from_utf8_lossy(bytes)).parse()?;
+        let is_text = |it: &str| !it.contains([char::REPLACEMENT_CHARACTER, '\0']);
+        ensure!(
+            settings.assignments().all(|it| is_text(it.0) && is_text(it.1)),
+            "save it as UTF-8"
+        );
+        Ok(settings)
     }
 
     /// A setting without its quotes. As with systemd, the last assignment counts.
@@ -179,7 +191,7 @@ impl Settings {
             Some(old) if has_it(old) => Ok(()),
             Some(old) if !sets_it(old) => {
                 let both = format!("{name}=\"{}\"", format!("{old} {flag}").trim());
-                let is_it = |it: &&mut String| it.split('=').next().map(str::trim) == Some(name);
+                let is_it = |it: &&mut String| assignment(it).is_some_and(|it| it.0 == name);
                 *self.0.iter_mut().rfind(is_it).context("that setting is gone")? = both;
                 Ok(())
             }
@@ -236,9 +248,21 @@ impl Settings {
     }
 
     fn assignments(&self) -> impl DoubleEndedIterator<Item = (&str, &str)> {
-        let pairs = self.0.iter().filter(|it| !is_comment(it)).filter_map(|it| it.split_once('='));
-        pairs.map(|(name, value)| (name.trim(), value.trim()))
+        self.0.iter().filter_map(|it| assignment(it))
     }
+}
+
+/// An entry's name, and its value with any quotes.
+fn assignment(entry: &str) -> Option<(&str, &str)> {
+    let (name, value) = entry.split_once('=').filter(|_| !is_comment(entry))?;
+    let name = match name.trim().split_once(char::is_whitespace) {
+        Some(("export", name)) => name,
+        _ => name,
+    };
+    // A comment begins a word, outside of quotes.
+    let mut starts = value.match_indices('#').map(|(at, _)| &value[..at]);
+    let plain = starts.find(|it| it.ends_with([' ', '\t']) && shlex::split(it).is_some());
+    Some((name.trim(), plain.unwrap_or(value).trim()))
 }
 
 fn is_comment(entry: &str) -> bool {
@@ -309,6 +333,28 @@ mod tests {
         let text = "A=\"--a 'b c' \\\n--d \\\"$e\\\"\"\nB=1,\\\n2\nC=x 'y'\nD=\n";
         let values = text.parse::<Settings>().unwrap().values().unwrap();
         assert_eq!(Vec::from_iter(values.values()), ["--a 'b c' --d \"$e\"", "1,2", "x 'y'", ""]);
+    }
+
+    #[test]
+    fn a_line_may_begin_with_export_and_end_in_a_comment() {
+        let text = "export A=1,2 # it's new\nB=\"3, 4\"\t# old\nC='x #y' #z\nD=x#y\nE= # none\n";
+        let mut settings: Settings = text.parse().unwrap();
+        let values = settings.values().unwrap();
+        assert_eq!(Vec::from_iter(values.values()), ["1,2", "3, 4", "x #y", "x#y", ""]);
+        assert_eq!(["A", "B"].map(|it| settings.list::<u8>(it).unwrap()), [[1, 2], [3, 4]]);
+        settings.add_flag("A", "--b").unwrap();
+        assert_eq!(settings.get("A"), Some("1,2 --b"));
+    }
+
+    #[test]
+    fn only_a_comment_may_be_in_another_encoding() {
+        let dir = tempfile::tempdir().unwrap();
+        let load = |bytes: &[u8]| {
+            std::fs::write(dir.path().join(SETTINGS_FILE), bytes).unwrap();
+            Settings::load(dir.path())
+        };
+        assert_eq!(load(b"# B\xfcro\r\nA=1\r\n").unwrap().get("A"), Some("1"));
+        assert!(load(b"A=B\xfcro").is_err() && load(b"\xff\xfeA\0=\x001\0").is_err());
     }
 
     #[test]
