@@ -91,12 +91,16 @@ fn a_host_runs_behind_its_filter_as_its_own_user_and_its_meters_are_saved_when_i
         return;
     }
     let machine = with_settings("");
-    let script = "cd run/meshgate-host; mkdir runtime; echo counts >runtime/meters.table
+    let script =
+        "cd run/meshgate-host; mkdir runtime; echo counts >runtime/meters.table; touch runs/own
         { nft list tables; cat /proc/self/status; } >draft; mv draft seen; exec sleep 600";
     let mut command = with_agent(&machine, script, "host");
     chown(machine.path("host/credentials"), Some(4_242), Some(4_343)).unwrap();
+    // As libvirt's hook does, if it comes first after a reboot.
+    fs::create_dir_all(machine.path("run/meshgate-host/runs")).unwrap();
     let role = Running(command.spawn().unwrap());
     eventually("it has started", || machine.path("run/meshgate-host/seen").exists());
+    assert!(machine.path("run/meshgate-host/runs/own").exists());
     let seen = machine.read("run/meshgate-host/seen");
     let user = ["Uid:\t4242\t4242\t4242", "Gid:\t4343\t4343\t4343", "NoNewPrivs:\t1"];
     for line in ["table inet meshgate", "CapPrm:\t0000000000003000"].iter().chain(&user) {
@@ -107,6 +111,18 @@ fn a_host_runs_behind_its_filter_as_its_own_user_and_its_meters_are_saved_when_i
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
     let copy = format!("var/lib/meshgate-host/meters-{}.table", boot.trim().replace('-', ""));
     assert_eq!(machine.read(&copy), "counts\n");
+}
+
+#[test]
+fn the_list_that_an_agent_follows_keeps_the_relays_of_its_flags() {
+    if !has_own_network(&["nft"]) {
+        return;
+    }
+    let flags = "--relays 10.0.0.8:1 --workers=2 --relays=10.0.0.9:1";
+    let machine = with_settings(&format!("RELAYS=10.0.0.1:1\nHOST_FLAGS={flags}"));
+    let role = Running(with_agent(&machine, "true", "host").spawn().unwrap());
+    assert_eq!(end_of(role), Some(0));
+    assert_eq!(machine.read("run/meshgate-host/relays"), "10.0.0.1:1,10.0.0.8:1,10.0.0.9:1");
 }
 
 #[test]

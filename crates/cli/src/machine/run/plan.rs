@@ -90,6 +90,7 @@ impl Plan {
         let more = shlex::split(&draft.setting(&setting).unwrap_or_default());
         let mut more = more.with_context(|| format!("a quote in {setting} has no end"))?;
         more.extend(args.flags.iter().cloned());
+        draft.plan.relays.iter_mut().try_for_each(|it| it.add_flagged(&more))?;
         let is_given = |flag: &str| more.iter().any(|it| it.split('=').next() == Some(flag));
         let own = draft.flags.iter().filter(|it| LIST_FLAGS.contains(&it.0) || !is_given(it.0));
         draft.plan.arguments.extend(own.map(|(flag, value)| format!("{flag}={value}")));
@@ -153,7 +154,8 @@ impl Draft {
                 self.is_agent(Role::Host, ports::HOST, &runtime, &state)?;
                 self.plan.capabilities = Some(CapabilitySet::NET_ADMIN | CapabilitySet::NET_RAW);
                 self.flags.push(("--taps", "link".to_owned()));
-                self.path("--runs", runtime.join("runs"));
+                // If libvirt has started first, its hook has made this as root.
+                self.folder("--runs", runtime.join("runs"), 0o755);
                 self.unless_set("MESHGATE_PROXY_SOCKET", &proxy_socket);
                 self.plan.meters = Some((runtime.join("runtime/meters.table"), state));
                 self.plan.filter = Some(match self.folder.has("taps.nft") {

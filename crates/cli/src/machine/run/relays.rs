@@ -12,6 +12,10 @@ pub struct RelayList {
     settings: PathBuf,
     file: PathBuf,
     relays: Vec<SocketAddr>,
+    /// Those in the operator's own `--relays`, which stay whatever `RELAYS` becomes.
+    flagged: Vec<SocketAddr>,
+    /// What the last look found.
+    seen: Vec<SocketAddr>,
     /// What a gateway keeps its tenants from, which is fixed at its start.
     protected: Option<Vec<IpNet>>,
     /// Why the last edit was refused.
@@ -31,7 +35,17 @@ impl RelayList {
         if let Some(networks) = &mut protected {
             networks.extend(relays.iter().map(|it| IpNet::from(it.ip())));
         }
-        Ok(Self { settings, file, relays, protected, complaint: String::new() })
+        let (flagged, seen, complaint) = Default::default();
+        Ok(Self { settings, file, relays, flagged, seen, protected, complaint })
+    }
+
+    /// Adds the relays that these flags of the operator's name.
+    pub fn add_flagged(&mut self, flags: &[String]) -> Result<()> {
+        let mut words = flags.iter().flat_map(|it| it.splitn(2, '='));
+        while words.any(|it| it == "--relays") {
+            self.flagged.extend(list::<SocketAddr>("--relays", words.next().unwrap_or_default())?);
+        }
+        Ok(())
     }
 
     pub fn write(&self) -> Result<()> {
@@ -52,7 +66,9 @@ impl RelayList {
         let settings = Settings::load(&self.settings)?.values()?;
         let Some(text) = settings.get("RELAYS") else { return Ok(()) };
         let relays: Vec<SocketAddr> = list("RELAYS", text)?;
-        if relays == self.relays {
+        // A file that is being written can end in a list that is sound, and wrong.
+        let is_steady = mem::replace(&mut self.seen, relays.clone()) == relays;
+        if !is_steady || relays == self.relays {
             return Ok(());
         }
         for address in relays.iter().map(SocketAddr::ip) {
@@ -70,7 +86,8 @@ impl RelayList {
 
     fn write_list(&self, relays: &[SocketAddr]) -> Result<()> {
         let draft = self.file.with_extension("draft");
-        let text = Vec::from_iter(relays.iter().map(SocketAddr::to_string)).join(",");
+        let all = relays.iter().chain(&self.flagged);
+        let text = Vec::from_iter(all.map(SocketAddr::to_string)).join(",");
         let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &self.file));
         written.with_context(|| format!("cannot write {}", self.file.display()))
     }
@@ -96,9 +113,24 @@ mod tests {
             [(sound, ""), ("", "wrong"), ("10.0.0.3", "wrong"), ("192.0.2.2:1", "PROTECT")]
         {
             fs::write(dir.join(SETTINGS_FILE), format!("RELAYS={edit}")).unwrap();
-            list.follow();
+            (0..2).for_each(|_| list.follow());
             assert!(list.complaint.contains(complaint), "{edit}: {}", list.complaint);
             assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_being_written_changes_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, file) = (folder.path(), folder.path().join("relays"));
+        let relays = "10.0.0.1:9697,10.0.0.2:9697";
+        let mut list = RelayList::new(dir.into(), file.clone(), relays, None).unwrap();
+        list.write().unwrap();
+        let text = format!("RELAYS={relays}");
+        for length in 0..=text.len() {
+            fs::write(dir.join(SETTINGS_FILE), &text[..length]).unwrap();
+            list.follow();
+            assert_eq!(fs::read_to_string(&file).unwrap(), relays);
         }
     }
 }
