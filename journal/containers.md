@@ -62,3 +62,22 @@ Under `/meshgate/v1` the list would have needed an operator's token on the monit
 - The packages' test of an upgrade ran step 1 of the upgrade guide, which has no commands.
 - Two failures of the image's test were the test's own. It looked for the pool's first address among the announced routes, and for the final copy of the meters after the next agent had rightly renamed it.
 - The test passed with the tests' build, and failed with the product's. The static agent reads `/dev/random`, which every engine provides and the stand-in did not.
+
+## What a second person found
+
+Somebody who had written none of it then followed the guides, with settings files as people save them. CRLF, a byte order mark, quotes and spaces started every role rightly. These did not work:
+
+| what the operator did | what happened | now |
+|---|---|---|
+| Wrote `export RELAYS=...` or `export HOST_FLAGS=...`. | The line was dropped without a word. systemd had dropped it too, but had logged that. | It counts. |
+| Ended a line in a comment. | `NAME=h # rack 3` named the agent `h # rack 3`. After a quoted value, `meshgate run` dropped the comment and the issuer did not, because each had its own code for quotes. | One function cuts it off for both. |
+| Wrote a comment in Latin-1. | No role started, though the units of 0.4.0 had taken that file. | Only settings must be UTF-8. |
+| Had a byte order mark, or spaces, at `NAME`. | The agent started, but libvirt's hook reads the file by itself and found no name. The hook never fails, so it reported no guest. | The hook takes the same spellings. |
+| Saved the file in place, slowly. | `RELAYS=10.0.0.1:96` is a sound list, so the agent would leave all its relays for it. | An edit counts once two looks agree. A file that stays cut off inside that line still counts, since nothing tells it from an edit. |
+| Put `--relays` into `HOST_FLAGS`, which the guide says adds to `RELAYS`. | The file that the agent follows lacked that relay, so the agent dropped it at once. | The file has both. |
+| Rebooted a host with containers. | If libvirt came first, its hook made the folder for reports as root, and the agent could not write there. A unit has an order, and systemd hands over a whole folder. | `meshgate run` hands that folder over too. |
+
+The missing order has a second cost, which is open: a guest that starts before the host's container has no filter between it and the host's kernel. The guide says so.
+
+These worked at the first try: `deploy/rehearse`, the packages by the guide's own commands, the new programs under the units of 0.4.0 with a rollback, a real Prometheus, and the guide's steps to add and remove a relay.
+The last two are now part of `make test-image`.
