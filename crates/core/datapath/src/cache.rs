@@ -225,19 +225,21 @@ impl<W: PartialEq> Cache<W> {
         ((first + at) as u64, self.last_serial)
     }
 
-    /// Starts afresh with larger tables, if they are too small. Returns the memory of new entries, which is untouched.
+    /// Starts afresh with larger tables, if they are too small. `advise` gets the memory of new entries before it is touched.
     #[inline]
-    pub fn grow_if_crowded(&mut self) -> Option<&[u128]> {
+    pub fn grow_if_crowded(&mut self, advise: impl FnOnce(&[u128])) {
         if self.evicted_ways > self.ways.len() / CROWDED && self.ways.len() < MAX_WAYS {
             self.ways = (0..MAX_WAYS.min(self.ways.len() * 4)).map(|_| None).collect();
             self.evicted_ways = 0;
         }
         // Entries of flows that have ended make room too, and are no reason to grow.
         let (entries, wanted) = (self.sets * CHOICES, (self.flows * 4).min(self.max_entries));
-        (self.evicted_entries > entries / CROWDED && entries < wanted).then(|| {
+        if self.evicted_entries > entries / CROWDED && entries < wanted {
             self.resize((self.flows * 2).max(entries * 2));
-            &self.entries[..]
-        })
+            advise(&self.entries);
+            // Or else its page faults would come under the lock.
+            std::hint::black_box(&mut self.entries).fill(0);
+        }
     }
 
     #[cold]

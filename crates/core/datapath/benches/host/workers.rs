@@ -89,10 +89,7 @@ impl Worker {
         }
         black_box(sealed).clear();
         clear.clear();
-        self.cache
-            .iter_mut()
-            .flat_map(|it| it.grow_if_crowded())
-            .for_each(meshgate_sys::prefer_huge_pages);
+        self.cache.iter_mut().for_each(|it| it.grow_if_crowded(meshgate_sys::prefer_huge_pages));
     }
 }
 

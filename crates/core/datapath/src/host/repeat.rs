@@ -70,10 +70,10 @@ impl VerdictCache {
         keys.into_iter().for_each(|it| self.0.prefetch_flow(it, cache));
     }
 
-    /// Call it now and then, outside the lock. Returns the memory of a larger table, which is best kept in huge pages.
+    /// Call it now and then, outside the lock. `advise` gets the memory of a larger table, which is best kept in huge pages.
     #[inline]
-    pub fn grow_if_crowded(&mut self) -> Option<&[u128]> {
-        self.0.grow_if_crowded()
+    pub fn grow_if_crowded(&mut self, advise: impl FnOnce(&[u128])) {
+        self.0.grow_if_crowded(advise);
     }
 }
 
@@ -220,7 +220,8 @@ pub fn recall(
 
     let (ct_state, before) = (CtState::Established(found), effects.len());
     let source = header.map_or(Source::Guest(host.now), Source::Peer);
-    let is_for_member = matches!(way.target, Target::Host(_, it) if it.marks == Marks::BetweenHosts(BetweenHosts::ToMember));
+    let to_member = Marks::BetweenHosts(BetweenHosts::ToMember);
+    let is_for_member = matches!(way.target, Target::Host(_, it) if it.marks == to_member);
     let is_cut_off = |header: &Header, effects: &mut _| {
         host.contact.is_in_doubt(host.now)
             && host

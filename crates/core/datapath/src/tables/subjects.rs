@@ -43,7 +43,7 @@ impl Tenant {
         })
     }
 
-    /// `None` if a route leads to it. Whether it is there then decides the way of others' packets.
+    /// `None` if a route leads to it. An uplink sends others' packets to the outside while it is not there.
     fn add_port(
         &self,
         (id, mac): (Id, Mac),

@@ -116,6 +116,8 @@ const CHANGES: &[(&str, Change)] = &[
     ("the server's rule for VMs is deleted", |it| { let rule = it.rules[0]; it.edit(|cloud| cloud.delete(rule)) }),
     ("its rule for the outside is deleted", |it| { let rule = it.rules[1]; it.edit(|cloud| cloud.delete(rule)) }),
     ("its rule goes to another group", |it| { let id = it.rules[0]; it.edit(|cloud| cloud.put(0, id, Object::Rule(rule(Id(10))))) }),
+    ("the server's rule goes behind its back", |it| { let rule = it.rules[0]; it.world.cut(1, true); it.edit(|cloud| cloud.delete(rule)) }),
+    ("the client's rule goes behind its back", |it| { it.world.cut(0, true); it.edit(|cloud| cloud.delete(Cloud::EGRESS)) }),
     ("the client's rule is deleted", |it| it.edit(|cloud| cloud.delete(Cloud::EGRESS))),
     ("the client leaves the group", |it| { let vm = it.client; it.edit(|cloud| cloud.port(vm).groups.clear()) }),
     ("the client is set down", |it| { let vm = it.client; it.edit(|cloud| cloud.port(vm).up = false) }),
@@ -218,6 +220,20 @@ fn a_packet_that_differs_from_the_cached_one_is_judged_by_itself() {
         site.world.settle();
         assert_eq!(site.world.frames_at(site.server).count(), 0);
     }
+}
+
+#[test]
+fn a_host_that_hears_nobody_repeats_no_verdict_between_projects() {
+    let mut world = World::new();
+    let client = world.vm_of(None, 0, "10.0.0.5");
+    world.vm_of(Some(TenantId(77)), 0, "10.0.0.6");
+    let connection = world.connect(client, "10.0.0.6:80", TCP).unwrap();
+    assert!((0..3).all(|_| world.works(&connection)) && world.count("verdicts_repeated") > 0);
+    world.cut(0, true);
+    world.network = Box::new(|_| (0, false));
+    world.loses_handshakes = true;
+    world.wait(3_100);
+    assert!(world.is_dead(&connection));
 }
 
 #[test]
