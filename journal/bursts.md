@@ -30,6 +30,28 @@ The local runs have 40 hosts, 600 writes a second and a round trip of 10 ms to t
 Three smaller changes were not timed apart. A read waits 1 ms for each that is under way, so polls cost a slow store less. The server publishes one view for all that has come.
 And a tenant's connections go to the busy lane from 512 waiting writes, where they have half of the cores: 3,000 writes a second keep more than the old 128 under way.
 
+## On many machines again
+
+One run with causes 1 to 4 fixed had 4,000 hosts on 92 other machines. **The burst still failed.**
+
+| | before | with them |
+|---|---|---|
+| writes saved; refused | 99,501; 4,207 | 101,739; 276 |
+| a write: p50; p99 in ms | 82; 5,267 | 58; 2,271 |
+| a small tenant's change | 118; 183 | 64; 210 |
+| the largest tenant's | 2,975; never | 1,067; 4,785 |
+| a bare round trip within the control plane | 19.7 | 7.4 |
+
+The servers saved about 3,500 writes a second of the 3,950 that came. The largest tenant's API server had 4 cores, of which 2.8 were busy over the whole run, so they were probably full in the burst. The callers' machine lost a quarter of its time to the hypervisor.
+The other API server had a third of the writes, and used three quarters as much CPU. So much of the cost is in following the store and the relays.
+
+Relays therefore merge their news for 8 ms and not 2, and a busy server's tenant with under 12 waiting writes waits for a group commit. Locally that took transactions from 305 to 222 a second, **and saved no CPU that I could measure.**
+The server's profile is flat. Copying and freeing the nodes of its maps leads with about a fifth, because the address log keeps a view of every transaction.
+
+[On one machine](rounds.md#1000-hosts-on-one-machine-worse) one burst of three was saved with no refusal, and a write's p99 of 169 ms. In the other two the hosts collapsed, and writes were refused.
+
+**Histories under this load** are linearizable. Two runs of 40 s with faults and `--ports-per-s 500` recorded 18,467 and 14,058 operations, beside about 650 further writes a second. The faults kept that under the 1,000 that were offered.
+
 ## Wrong turns
 
 - **My first window was never narrower than 16,000 keys a second times the last transaction's time.** That feeds on itself when the queue really is its own. In the model's flood, a bystander's slowest write then took 176 ms, where the test allows 100. Subtracting the server's own work ends that.

@@ -22,7 +22,42 @@ An edit was also priced by all the bytes of its transaction. A revocation that w
 A host logs about 50 kB a second of the largest tenant, and rewrites its log whenever that has doubled. All hosts log the same changes, so all did it at the same change, on the thread that applies changes, and then each wrote and synced its whole log.
 I found that by reading, after the p99 of edits had stayed far above their median.
 
-The merge now runs on a thread of its own, while the log goes on growing. Each host begins it at its own point, between 1.5 and 1.9 times the last size, and waits for it only at twice that size. So the log's limit is as it was, and it is rewritten about 40% more often.
+The merge now runs on a thread of its own, while the log goes on growing. Each host begins it at its own point, between 2 and 2.8 times the last size, and waits for it only at three times that size.
+
+**My first version (b2d80633) kept the old limit, and so began between 1.5 and 1.9 times.** That made rewrites 40% more frequent. It also moved them into a run of 24 s, which the old rule had probably ended just before.
+It is in the failed runs below, and is one suspect for them. The present version has not been run at that size.
+
+## 1,000 hosts on one machine: worse
+
+The target is a p99 of 100 ms for `corvale-churn` with 1,000 hosts, 2,000 connections a second and `--threads 6`, on 32 quiet cores. **It is missed by far, and the new build is worse than the old.**
+The builds took turns, and both had the plain `release` agent. Times are p50 and p99 in ms.
+
+| seed | build | time to effect | an edit reaches 90% of the hosts | a write | verdict |
+|---|---|---|---|---|---|
+| 1 | 6d6dcee4 | 115; 542 | 156; 494 | 36; 251 | passed |
+| 1 | 728a20ff | 230; never | 172; 494 | 21; 80 | **failed:** 2,604 late, 40 broken, 2,312 wrongly dropped |
+| 2 | 6d6dcee4 | 588; 6,129 | 446; 1,015 | 93; 599 | failed: 175 late, 25 broken, 586 wrongly dropped |
+| 2 | 728a20ff | 1,631; never | 746; 4,539 | 63; 335 | **failed:** 1.5 million late, 239 broken, 5,797 wrongly allowed |
+| 3 | 6d6dcee4 | 57; 232 | 82; 164 | 15; 82 | passed |
+| 3 | 728a20ff | 134; 6,483 | 127; 289 | 15; 63 | **failed:** 513 late, 25 broken, 610 wrongly dropped |
+
+Every run used about 30.5 of the 32 cores: 15 to 16 for the hosts, 3 to 4 each for API servers and the store, 2.3 for gateways and 1.5 for relays. So the machine is full, and a host that gets less than it needs falls seconds behind.
+Halving the rounds did not lower the hosts' CPU time, which I had expected.
+
+**The cause of the difference is not known.** The two builds also differ by the version floor, carried streams, packs, and a shorter wait for a silent relay. Writes became quicker, and the loss is at the hosts.
+In seed 3 a boot was `ACTIVE` at 46 ms against 37, but its probes passed at 118 against 55. Only a summary of each run was kept, with no counters.
+
+| further runs, of 728a20ff unless named | writes saved; refused | a write | time to effect | |
+|---|---|---|---|---|
+| the burst, 6d6dcee4 | 56,622; 15,997 | 97; 3,206 | 1,800; never | 3,021 late |
+| the burst, seed 1 | 53,714; 31,578 | 153; 3,299 | never | hosts fell 20 s behind; 5 mistranslated |
+| the burst, seed 2 | 58,039; 13,132 | 140; 3,632 | never | the same; 7 mistranslated |
+| the burst, seed 3 | 63,017; **0** | 35; 169 | 867; never | 2,081 late |
+| members make the changes, with `--fanout-mib-per-second=4096` | 42,283; 0 | 47; 187 | 507; 6,621 | 583 late |
+| 2,000 changes a second | 50,028; 2,453 | 79; 1,217 | never | hosts fell 20 s behind; 21 mistranslated |
+| 4,000 changes a second | 87,762; 7,231 | 350; 8,719 | never | the same; 2 mistranslated |
+
+All of those failed. **So on one machine the hosts' cores fail first, at about 1,000 changes a second.** The mistranslated and wrongly allowed packets came in runs whose hosts were many seconds late, and the benchmark rests an address for only 1 s. They were not traced.
 
 ## What a host does for a change
 
