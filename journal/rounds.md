@@ -46,6 +46,7 @@ Halving the rounds did not lower the hosts' CPU time, which I had expected.
 
 **The cause of the difference is not known.** The two builds also differ by the version floor, carried streams, packs, and a shorter wait for a silent relay. Writes became quicker, and the loss is at the hosts.
 In seed 3 a boot was `ACTIVE` at 46 ms against 37, but its probes passed at 118 against 55. Only a summary of each run was kept, with no counters.
+With 60 hosts at a quarter of the rate, on five busy cores, one pair of runs showed no such loss: 583 and 1,735 ms before, and 327 and 1,054 with e3c26d86. Its hosts used 5% more CPU.
 
 | further runs, of 728a20ff unless named | writes saved; refused | a write | time to effect | |
 |---|---|---|---|---|
@@ -62,4 +63,5 @@ All of those failed. **So on one machine the hosts' cores fail first, at about 1
 ## What a host does for a change
 
 In a profile of 40 hosts at 600 writes a second, a third of their time went to packets, a quarter to taking in batches, and 7% to listing their devices. Entering the entries into the tables was 6%. No one function had more than that.
+A third of the listing was finding each port, only to see whether it is on a provider network. That is now skipped for a tenant that has none, which was not timed.
 Open flows are judged again only at their next packet, so applying a change does not walk them.
