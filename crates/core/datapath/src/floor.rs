@@ -15,7 +15,7 @@ use crate::time::{Millis, Time};
 
 /// Beyond so many peers, those that have been silent for one or two of these times are forgotten.
 const FEW_PEERS: usize = 200;
-const SILENCE: Millis = Millis(4_000);
+const SILENCE: Millis = Millis(10_000);
 
 /// With so many, that happens at once. A forgotten peer costs one message.
 const MAX_PEERS: usize = 1 << 20;
@@ -86,7 +86,7 @@ mod tests {
         peers.note(&header(1), Time(60_000));
         assert!(peers.has((tenant, HostId(0)), version));
         assert!(!peers.has((tenant, HostId(0)), Version(6)));
-        for second in 61..80 {
+        for second in 61..90 {
             (1..300).for_each(|host| peers.note(&header(host), Time(1_000 * second)));
             assert!((1..300).all(|host| peers.has((tenant, HostId(host)), version)));
         }

@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::{
-    packet::{FlowKey, PacketMeta, Transport},
-    tunnel::Kind,
-};
+use meshgate_wire::packet::{FlowKey, PacketMeta, Transport};
 
 use super::{
     commit::FlowUpdate,
@@ -17,9 +14,8 @@ use super::{
 use crate::{
     DropReason, FirewallEvent,
     conntrack::{Flow, Side},
-    pipeline::Heard,
     ports::LocalPorts,
-    tables::{Lag, RemoteEndpoint},
+    tables::RemoteEndpoint,
 };
 
 /// Of one project on one host.
@@ -59,32 +55,7 @@ pub fn denial(
     };
 
     let packet = frame.packet().filter(|_| has_logs(host.config, port))?.key();
-    (is_senders_verdict(host, port, (entry, frame), reason) != Some(true)).then_some(Decision {
-        port,
-        sender,
-        packet,
-        opened: None,
-    })
-}
-
-/// Whether the port itself would have passed a packet, which the rules of its sender have refused here.
-#[cold]
-fn is_senders_verdict(
-    host: &HostView,
-    port: ObjectRef,
-    (entry, frame): (&Entry, &Frame),
-    reason: DropReason,
-) -> Option<bool> {
-    let Entry::Port { header, .. } = entry else { return None };
-    let (link, meta) = (frame.link?, frame.packet()?.meta());
-    let view = host.active_view(port).ok()?;
-    Some(match header.kind {
-        Kind::Replicated => reason == DropReason::EgressDenied,
-        _ if header.marks.is_handed_back() => {
-            view.handed_back(header.source.port, link, &meta).is_ok()
-        }
-        _ => view.receive(Heard::of(header, link, Lag::Level), link, &meta).is_ok(),
-    })
+    Some(Decision { port, sender, packet, opened: None })
 }
 
 /// A stateless port logs each packet but the later segments of TCP.
