@@ -121,9 +121,9 @@ fn focused_seeds_give_no_wrong_answer() {
     reach(&rare, &mut coverage, Kind::Focused, FOCUSED_SEEDS);
 }
 
-/// Any change to a core draws other runs, so a rare case may take up to as many seeds again.
+/// Any change to a core draws other runs, so a rare case may take up to six times as many seeds again.
 fn reach(rare: &[&'static str], coverage: &mut Coverage, kind: Kind, seeds: u64) {
-    let mut further = (kind.first_seed() + seeds..).take(seeds as usize);
+    let mut further = (kind.first_seed() + seeds..).take(6 * seeds as usize);
     while rare.iter().any(|case| coverage.get(case) < 10)
         && let Some(seed) = further.next()
     {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use meshgate_model::{TenantId, Version};
-use meshgate_wire::stream::{Batch, UpdateKind};
+use meshgate_wire::stream::{Batch, Update, UpdateKind};
 
 use super::{CARRY_AFTER, Follower, Offer};
 use crate::timing::Now;
@@ -30,11 +30,16 @@ impl Floors {
         floors
     }
 
-    /// Fills in [`Batch::floors`], before the batch is logged and `follower` takes it.
+    /// Rewrites [`Batch::floors`], before the batch is logged and `follower` takes it.
     pub fn stamp(&mut self, batch: &mut Batch, follower: &Follower, now: Now) {
         let updated = batch.updates.iter().filter(|it| it.kind != UpdateKind::Leave);
-        let mut floors =
-            BTreeMap::from_iter(updated.map(|it| (it.tenant, follower.version_floor(it.tenant))));
+        // Only a tenant that is new here takes the relay's word, which may be a guess.
+        let said = BTreeMap::from_iter(std::mem::take(&mut batch.floors));
+        let floor_of = |it: &Update| match follower.held().contains_key(&it.tenant) {
+            true => follower.version_floor(it.tenant),
+            false => said.get(&it.tenant).map_or(Version::ZERO, |floor| it.version.min(*floor)),
+        };
+        let mut floors = BTreeMap::from_iter(updated.map(|it| (it.tenant, floor_of(it))));
         if let Offer::Fresh(_) = Offer::of(batch) {
             self.0.retain(|&tenant, waiting| {
                 let due = waiting.drain(..waiting.partition_point(|it| it.0 <= now)).next_back();
@@ -64,7 +69,6 @@ impl Floors {
 #[cfg(test)]
 mod tests {
     use meshgate_model::Revision;
-    use meshgate_wire::stream::Update;
 
     use super::*;
 
@@ -109,6 +113,18 @@ mod tests {
         let mut follower = Follower::default();
         assert_eq!(floors(&mut follower, &[(0, Some(5), 0), (2_000, Some(6), 0)]), [0, 5]);
         assert_eq!(floors(&mut follower, &[(1_000, None, 0), (2_000, None, 0)]), [5, 6]);
+    }
+
+    #[test]
+    fn only_a_tenant_that_is_new_here_starts_at_its_relays_floor() {
+        let mut follower = Follower::default();
+        for (version, said) in [(5, 3), (9, 8)] {
+            let mut batch = batch(&Follower::default(), Some(version), 0);
+            batch.floors.push((TENANT, Version(said)));
+            Floors::new(&follower, Now::ZERO).stamp(&mut batch, &follower, Now::ZERO);
+            follower.advance(&batch);
+            assert_eq!(follower.version_floor(TENANT), Version(3));
+        }
     }
 
     #[test]

@@ -32,6 +32,22 @@ fn hosts_and_gateways_keep_the_last_version_that_took_a_permission_away() {
 }
 
 #[test]
+fn a_host_that_gets_a_tenant_is_told_of_a_revocation_as_its_floor_once_that_is_old() {
+    for (wait_ms, is_floor) in [(400, false), (2_400, true)] {
+        let mut rig = Rig::new(3);
+        rig.write(TENANT, 2, Some(Object::Rule(Rule::default())));
+        rig.write(TENANT, 2, None);
+        let revoked = rig.versions[&TENANT];
+        rig.pass(wait_ms);
+        rig.write(TENANT, 1, Some(Object::Port(port(1, 3))));
+        rig.pass(400);
+        let follower = &rig.agents[&3].follower;
+        assert!(follower.held().contains_key(&TENANT));
+        assert_eq!(follower.version_floor(TENANT), if is_floor { revoked } else { Version::ZERO });
+    }
+}
+
+#[test]
 fn an_agent_that_a_restore_has_erased_is_refused_and_named_unless_the_store_is_just_empty() {
     for is_wiped in [false, true] {
         let mut rig = Rig::new(2);

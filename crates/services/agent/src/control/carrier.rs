@@ -18,8 +18,12 @@ use mio::{
 
 use crate::net::Source;
 
-/// With this many streams, a new one takes the place of one from an address that has more, or is refused.
+/// With this many streams, a new one takes the place of one from an address that has more, or else of the oldest that
+/// may be a stranger's. Otherwise it is refused.
 const MAX_STREAMS: usize = 256;
+
+/// A relay closes a stream sooner than this unless its caller has shown a certificate.
+const PROOF_TIME: Duration = Duration::from_secs(20);
 
 /// A relay speaks every second. A stream on which it has not for this long is closed at the next call.
 const IDLE: Duration = Duration::from_secs(10);
@@ -43,6 +47,7 @@ struct Carried {
     caller: IpAddr,
     /// The caller's socket and the relay's, each with what it has yet to take from the other.
     ends: [(TcpStream, Vec<u8>); 2],
+    began: Instant,
     relay_spoke_at: Instant,
 }
 
@@ -92,7 +97,10 @@ impl Carrier {
         self.streams.iter().for_each(|(&n, it)| numbers.entry(it.caller).or_default().push(n));
         let own = numbers.get(&caller).map_or(0, Vec::len);
         let most = numbers.into_values().max_by_key(Vec::len).filter(|it| it.len() > own + 1);
-        most.and_then(|it| self.streams.remove(it.last()?)).is_some()
+        let is_unproved = |it: &Carried| own == 0 && it.began.elapsed() < PROOF_TIME;
+        let unproved = self.streams.iter().find(|(_, it)| is_unproved(it)).map(|it| *it.0);
+        let replaced = most.and_then(|it| it.last().copied()).or(unproved);
+        replaced.and_then(|it| self.streams.remove(&it)).is_some()
     }
 
     fn carry(
@@ -107,7 +115,8 @@ impl Carrier {
             meshgate_channel::tune(socket)?;
             self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)?;
         }
-        let stream = Carried { caller, ends, relay_spoke_at: Instant::now() };
+        let stream =
+            Carried { caller, ends, began: Instant::now(), relay_spoke_at: Instant::now() };
         self.streams.insert(self.last_number, stream);
         Ok(())
     }
@@ -198,17 +207,22 @@ mod tests {
     }
 
     #[test]
-    fn one_address_that_fills_a_carrier_keeps_no_other_out() {
+    fn neither_one_address_nor_many_that_fill_a_carrier_keep_another_out() {
+        [1, 400].into_iter().for_each(fill_and_call);
+    }
+
+    fn fill_and_call(addresses: usize) {
         let (poll, any) = (Poll::new().unwrap(), "127.0.0.1:0".parse().unwrap());
         let mut carrier = Carrier::open(any, poll.registry()).unwrap();
         let relay = net::TcpListener::bind(any).unwrap();
         let relay = relay.local_addr().unwrap();
-        let [crowd, other] = [1, 2].map(|n| IpAddr::from([10, 0, 0, n]));
-        for _ in 0..MAX_STREAMS {
+        let address = |n: usize| IpAddr::V4((n as u32).into());
+        let [first, other] = [0, addresses].map(address);
+        for crowd in (0..MAX_STREAMS).map(|n| address(n % addresses)) {
             assert!(carrier.make_room(crowd));
             carrier.carry((TcpStream::connect(relay).unwrap(), crowd), relay).unwrap();
         }
-        assert_eq!([carrier.make_room(crowd), carrier.make_room(other)], [false, true]);
+        assert_eq!([carrier.make_room(first), carrier.make_room(other)], [false, true]);
         assert_eq!(carrier.count(), MAX_STREAMS - 1);
     }
 }
