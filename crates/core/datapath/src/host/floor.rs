@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use meshgate_model::{HostRef, ObjectRef};
 use meshgate_wire::{
-    packet::{Ethernet, Ip},
+    packet::{Ethernet, Ip, protocol},
     peer::Message,
     stream::Wanted,
     tunnel::{Advice, End, Header, Objection},
@@ -82,10 +82,10 @@ pub fn is_misled(link: Ethernet, ct_state: &CtState) -> bool {
     })
 }
 
-/// Whether a packet that `side` has sent may open a flow at its next host, and has room for a trailer within that MTU.
-pub fn opens((side, packet): (Side, &Ip<&[u8]>), ct_state: &CtState, mtu: Option<u16>) -> bool {
-    let peer = side.other();
-    !ct_state.flow().is_some_and(|it| it.opener == peer || it.proto.has_answered(peer))
+/// Whether a packet opens a flow at its next host, and has room for a trailer within that MTU. Any datagram but a
+/// flow's first may meet one that is open there, even if it was never answered.
+pub fn opens(packet: &Ip<&[u8]>, ct_state: &CtState, mtu: Option<u16>) -> bool {
+    (matches!(ct_state, CtState::New(_)) || packet.protocol() == protocol::TCP)
         && can_open(packet.protocol(), packet.transport())
         && mtu.is_some_and(|mtu| packet.bytes().len() + Objection::TRAILER_BYTES <= mtu.into())
 }

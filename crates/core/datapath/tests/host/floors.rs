@@ -94,3 +94,17 @@ fn a_one_way_stream_needs_its_senders_whole_version_only_until_its_receiver_has_
         assert_eq!(data.open().0.objection.is_some(), objects);
     }
 }
+
+/// Release 0.4.0 obeys no other objection for a flow that it has.
+#[test]
+fn a_stream_that_was_never_answered_needs_its_senders_whole_version() {
+    let (mut world, [current, _], _) = site(UDP);
+    let datagram = world.packet(current, "10.0.0.6:514", Kind::Udp);
+    assert!(world.send(current, &datagram).is_some());
+    world.cut(0, true);
+    revoke(&mut world);
+    world.capture.clear();
+    assert_eq!(world.send(current, &datagram), None);
+    let data = world.capture.iter().find(|it| it.is_data()).unwrap();
+    assert_eq!(data.open().0.objection, Some(meshgate_wire::tunnel::Objection::Wholly));
+}
