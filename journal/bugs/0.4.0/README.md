@@ -17,3 +17,4 @@
 - [A server took an agent that it could not hear for one that was gone](unknown-hosts.md)
 - [A virtual IP went to another project while its holder's host was cut off](virtual-ip-with-a-cut-off-holder.md)
 - [A simulated member refused a SYN for a socket from before its boot](simulated-member-remembers-a-socket.md)
+- [Six holes in the first version of the floor](holes-in-the-floor.md)
