@@ -53,3 +53,35 @@ whose change goes only to the port's own host and so is in no floor.
 The proofs for [V9](bugs/0.3.0/V9-announced-address-at-a-stale-host.md) and [BA8](bugs/0.3.0/BA8-restored-port-is-bound.md) said that a cut-off host cannot tell its state from an outage. It can if a gateway answers in one and not in the other.
 A timer that probes the gateways would wake every idle host in each outage. So only a packet between two projects starts a probe, and waits for it if nobody has spoken for 3 s.
 A restarted agent starts as if it had heard nobody. Otherwise each restart of an isolated host would leak for 3 s.
+
+## What it costs
+
+The floor removed 1,464 lines of the product and added 762. The carrier added 634 with its unit tests, and the cut-off 120. Gateways no longer keep any tenant's rules.
+
+`corvale.toml` ran at `--scale 0.01` for 15 s: 40 hosts, 2,000 connections a second, four boots and one rule edit a second, and 40 moves. The programs were development builds on four cores of a busy machine, so only the comparison counts.
+The two agents ran in turn under one control plane. All six runs passed, and every connection opened at its first try.
+
+| agent | time to effect, p50 in ms | p99, of only 115 changes | CPU for a connection, in µs | an agent's memory, in MiB |
+|---|---|---|---|---|
+| with the carrier alone | 14.4, 17.6, 15.8 | 46, 52, 35 | 1,279, 1,346, 1,286 | 1.89, 1.88, 1.88 |
+| with the floor and the cut-off too | 22.9, 15.0, 16.0 | 79, 30, 37 | 1,333, 1,196, 1,255 | 1.88, 1.87, 1.87 |
+
+No difference shows above the noise. The carrier was not measured against its absence: while all is well it is one idle listener. The cut-off was not measured apart from the floor. Nothing was run at full size.
+
+## What its review found
+
+Somebody who wrote none of it tried to make it leak, on real processes.
+
+| finding | now |
+|---|---|
+| An agent that first got a tenant had no floor for its own grace. A host that had long been stale passed about 155 datagrams by a deleted rule. | The relay sends a floor with each snapshot. |
+| A stream that was never answered named only the floor, which a stale host of 0.4.0 ignores for a flow that it has. It leaked without end. | Only a flow's first packet names the floor. |
+| Idle strangers from 256 addresses kept every carrier full. | A new address takes the place of a stream that may be a stranger's. |
+| A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Open. Dialling anyway would have the whole fleet shake hands in each outage of the store. |
+| If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | Open. It is the price of the second row. |
+| A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | Open. |
+
+**Mistakes on the way.** The carrier's TCP port was the one on which `meshgate up` served an agent's metrics. Those moved to the port of its proxy's, and every test with a proxy failed for 45 minutes.
+The simulator then lost connections between projects in outages of all relays and gateways. That was the cut-off at work, and its audit now knows the rule.
+
+**What the checks cover.** The simulator carries no stream, so the floor alone must keep its promises there. The scripted episodes of the promise checker forbid a carrier too. Its random storms, the benchmark's `cut` and most cases do not, so their hosts are carried and seldom meet the floor.

@@ -20,7 +20,7 @@ def case():
     for source in SOURCES:
         sh(f"ip addr add {source}/32 dev eth0", vm.ns)
         require(bound(vm, source), inbox)
-    lab.cloud.cut("h0", lab.cloud.relays)
+    lab.cloud.deafen("h0", lab.cloud.relays)
     lab.edit("port", vm.port, allowed_address_pairs=[], fixed_ips=[{"ip_address": vm.ip}])
     time.sleep(6)
     counts = [passing(bound(vm, source), inbox) for source in SOURCES]

@@ -35,7 +35,7 @@ def play(fault, is_outside):
 
 
 def cut(cloud):
-    cloud.cut("h1", cloud.relays)
+    cloud.deafen("h1", cloud.relays)
 
 
 main(cut=lambda: play(cut, False), cut_outside=lambda: play(cut, True),

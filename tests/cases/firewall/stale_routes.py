@@ -17,7 +17,7 @@ def play(lab, server, ip):
     inbox, listener = bound(server, ip, 7600), listening(server, ip, 7600)
     require(bound(client, client.ip), inbox)
     if not rig.CONTROL:
-        lab.cloud.cut("h0", lab.cloud.relays)
+        lab.cloud.deafen("h0", lab.cloud.relays)
     lab.routes((f"{ip}/32", middlebox.ip))
     time.sleep(10)
 

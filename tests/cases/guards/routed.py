@@ -100,7 +100,7 @@ def case():
     if not passing(far, near, to=to):
         raise Incomplete("no answers to begin with")
     if not rig.CONTROL:
-        lab.cloud.cut("h1", lab.cloud.relays)
+        lab.cloud.deafen("h1", lab.cloud.relays)
     change()
     time.sleep(4)
     datagrams = passing(far, near, to=to)

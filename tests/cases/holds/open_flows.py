@@ -30,7 +30,7 @@ def after_edit(lab, guest, edit, is_called):
     if not passing(far, near, to=to):
         raise Incomplete("no answers to begin with")
     if not rig.CONTROL:
-        lab.cloud.cut("h1", lab.cloud.relays)
+        lab.cloud.deafen("h1", lab.cloud.relays)
     edit()
     time.sleep(6)
     got = passing(far, near, to=to)

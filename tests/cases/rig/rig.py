@@ -37,6 +37,8 @@ from traffic import Traffic  # noqa: E402
 PROJECT = os.path.abspath(os.environ.get("MG_PROJECT", "."))
 LOGS = os.path.abspath(os.environ.get("MG_LOGS", "/run/logs"))
 CONTROL = "control" in sys.argv[1:]
+if "carried" in sys.argv[1:]:  # a peer carries the stream of the case's host without relays
+    Cloud.deafen = Cloud.cut
 
 
 class World:
