@@ -81,7 +81,7 @@ It does **not** show:
 
 ## On many machines
 
-`corvale` at 250,000 connections a second, with a47efcfa and its plain `release` agent. Fourteen machines of 4 cores had the control plane, and the others had 8.
+`corvale` at 250,000 connections a second, with a47efcfa and its plain `release` agent in the first two runs, and a later build in the third. Fourteen machines of 4 cores had the control plane, and the others had 8.
 Their network is a tunnel in user space, and their processors differ by a factor of 2. Each row is one run, and times are p50 and p99 in ms. The first row is the best earlier run at that load, on other machines.
 
 | run | gap | machines with hosts | packets; bundles a second, in thousands | longest bare round trip | time to effect | the limit | first try | broken; failed | verdict |
@@ -89,11 +89,15 @@ Their network is a tunnel in user space, and their processors differ by a factor
 | [after 2](runs/0.5.0/after-2.md) | no switch | 86 | about 2,165 | 15 s | 78; 23,952 | 27; 1,919 | 94.4% | 4,515; 287,788 | failed |
 | [switch 1](runs/0.5.0/switch-1.md) | 8 ms | 62 | 2,129; 654 | 1.7 s | 67; 2,296 | 29; 443 | 96.4% | 512; 27,221 | invalid |
 | [switch 2](runs/0.5.0/switch-2.md) | 16 ms | 54 | 2,118; 353 | 1.0 s | 101; 1,187 | 38; 212 | 97.9% | 156; 6,429 | failed |
+| [switch 3](runs/0.5.0/switch-3.md) | 12 ms | 125 | 2,105; 965 | 0.8 s | 51; 304 | 22; 135 | 99.66% | **0; 0** | failed, on one tenant's first tries |
 
-**The links no longer jam, and neither run passed.** No bundle was lost. The tunnel's share of the hosts' machines fell from 17% of their cores' time to 11% and 7%, and the benchmark's rose from 5% to 14%, on fewer machines.
+**The links no longer jam, and no run passed.** No bundle was lost. In the first two runs, the tunnel's share of the hosts' machines fell from 17% of their cores' time to 11% and 7%, and the benchmark's rose from 5% to 14%, on fewer machines.
 
-**What stands in the way now is the cores of the one worst machine.** A machine's share took about 4 cores. In each run one was left with 2.2 or 2.5 by its hypervisor, and it had 82% of the broken connections and over 99% of the located failures.
+**What stands in the way now is the cores of the one worst machine.** In those two runs a machine's share took about 4 cores. In each, one was left with 2.2 or 2.5 by its hypervisor, and it had 82% of the broken connections and over 99% of the located failures.
 Its guests, its switch and its tunnel go first, so its agents were starved and shed, as they should. In the first run, 76 connections broke and 25 failed while bare packets passed. Those were not traced. Their ten examples all go by way of a gateway, and two gateways' machines had lost about 3 cores.
 
 **A wrong guess: that stolen time would fall with the packets.** It was 11.5% before, and 11.4% and 12.0% with a third and a sixth of them. Machines with equal shares lost from 0.05 to 5 cores, and the first nine seconds of the first run were clean.
 So it is probably the hypervisor's other guests, and no trial before a run can find the machine. I had also advised few machines, for the bundles' sake. That left each too little slack.
+
+**With twice the machines, no violation occurred.** A share then took about 2 cores, and a change took 2.3 and 2.2 times its limit. The run still failed: one tenant's first try was 89.2%, and must be 95%.
+That is also the first try on the worst machine, which lost 6.3 of its 8 cores in its worst second. No run without the switch was made at that size, so the switch's part in this is not known. The machines and the build differed too.
