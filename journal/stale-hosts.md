@@ -68,6 +68,11 @@ The two agents ran in turn under one control plane. All six runs passed, and eve
 
 No difference shows above the noise. The carrier was not measured against its absence: while all is well it is one idle listener. The cut-off was not measured apart from the floor. Nothing was run at full size.
 
+**Under churn it may be worse.** [With 1,000 hosts on full cores](rounds.md#1000-hosts-on-one-machine-worse), a build with the floor and several other changes lost to the one before them. The suspect was a floor that keeps rising,
+which gives each packet to a quiet peer an objection, and has a receiver that is behind ask its relay. One pair of runs with 40 hosts and 45 rule edits a second did not show that: 536 requests to relays against 678, and 12 messages between agents against none.
+Its time to effect was 15.0 ms against 11.3, and every role used a fifth more CPU, the unchanged store too. But among 40 hosts no peer is quiet for long, so this does not clear the floor.
+If it is the cause, a receiver could wait for its sender's answer and not ask its relay, and could leave TCP's own reply to show its version. A host that is seconds behind for lack of CPU also loses its traffic now, by design.
+
 ## What its review found
 
 Somebody who wrote none of it tried to make it leak, on real processes.
@@ -79,6 +84,7 @@ Somebody who wrote none of it tried to make it leak, on real processes.
 | Idle strangers from 256 addresses kept every carrier full. | A new address takes the place of a stream that may be a stranger's. |
 | A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Open. Dialling anyway would have the whole fleet shake hands in each outage of the store. |
 | If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | Open. It is the price of the second row. |
+| With TCP between agents blocked, a host that hears a gateway still delivers between projects by its last config. | [Open.](../docs/known-issues.md#a-host-that-no-peer-can-carry) A gateway's answer does not say whether it has a relay. |
 | A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | Open. |
 
 **Mistakes on the way.** The carrier's TCP port was the one on which `meshgate up` served an agent's metrics. Those moved to the port of its proxy's, and every test with a proxy failed for 45 minutes.

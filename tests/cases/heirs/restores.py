@@ -22,7 +22,7 @@ from tools import CONTROL, Incomplete, Lab, require, send, sh
 def cut(lab):
     lab.run("wait")
     if not CONTROL:
-        lab.cloud.cut("h0", lab.cloud.relays)
+        (lab.cloud.deafen if "uncarried" in sys.argv else lab.cloud.cut)("h0", lab.cloud.relays)
 
 
 def restore(lab):

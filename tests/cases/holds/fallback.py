@@ -26,7 +26,7 @@ def case():
     if "without_store" in sys.argv:
         del talks[2]
     need(all(it.ask() for it in talks), "no connections")
-    cut = lab.cloud.cut("h0", lab.cloud.relays)
+    cut = (lab.cloud.deafen if "uncarried" in sys.argv else lab.cloud.cut)("h0", lab.cloud.relays)
     old, new = vm.run, vm.prepare("h1")
     if not rig.CONTROL:
         vm.switch(new)

@@ -16,7 +16,7 @@ def forget(lab, sender, former):
     post = Post(sender, former)
     post.require(sender, former.ip, former)
     if not rig.CONTROL:
-        lab.cloud.cut("h0", lab.cloud.relays)
+        (lab.cloud.deafen if "uncarried" in ARGUMENTS else lab.cloud.cut)("h0", lab.cloud.relays)
     if "deleted" in ARGUMENTS:
         lab.api.must("DELETE", f"/ports/{former.port}", who="red")
     else:
