@@ -91,6 +91,8 @@ Their network is a tunnel in user space, and their processors differ by a factor
 | [switch 2](runs/0.5.0/switch-2.md) | 16 ms | 54 | 2,118; 353 | 1.0 s | 101; 1,187 | 38; 212 | 97.9% | 156; 6,429 | failed |
 | [switch 3](runs/0.5.0/switch-3.md) | 12 ms | 125 | 2,105; 965 | 0.8 s | 51; 304 | 22; 135 | 99.66% | **0; 0** | failed, on one tenant's first tries |
 
+[Two more runs](where-the-time-goes.md#the-full-load) like the third had no violation either, and one of them passed. The rest of this section is about the three above.
+
 **The links no longer jam, and no run passed.** No bundle was lost. In the first two runs, the tunnel's share of the hosts' machines fell from 17% of their cores' time to 11% and 7%, and the benchmark's rose from 5% to 14%, on fewer machines.
 
 **What stands in the way now is the cores of the one worst machine.** In those two runs a machine's share took about 4 cores. In each, one was left with 2.2 or 2.5 by its hypervisor, and it had 82% of the broken connections and over 99% of the located failures.

@@ -9,10 +9,10 @@ The smallest cluster that carries the load has about 90 virtual machines of 4 co
 
 ## The answer
 
-**The full load is still not held.** No run at 250,000 a second passed, before or after. The waits for strangers are gone, and the typical change is two to three times its limit on the better machines, where it was four to five.
-What stands in the way now is the machines' links: in every such run on those, at least one machine lost half of its cores, and its bare packets then queued for 14 s or more. At 100,000 a second the same machines pass.
+**With twice the machines and their packets in bundles, the full load had no violation in three runs, and one of them passed.** A change took 2.2 times its limit. [The last section](#three-more-questions-for-many-machines) has those runs.
 
-[Later runs with the packets in bundles](switch.md#on-many-machines) ended those queues, and showed what lies behind them.
+Before that, on about 100 machines, no run at 250,000 a second passed, and the sections up to there are about those runs. The waits for strangers were gone, and the typical change was two to three times its limit on the better machines, where it had been four to five.
+The machines' links stood in the way: in every such run at least one machine lost half of its cores, and its bare packets then queued for 14 s or more. At 100,000 a second the same machines passed.
 
 ## Every run
 
@@ -113,3 +113,57 @@ One machine cannot carry 4,000 hosts at these rates, nor give the control plane 
 1. Does the full load hold once [the machines' links carry bundles](switch.md)?
 2. Is the burst of `corvale-churn` taken without a refusal, now that [a tenant's writes](writes.md) and the relays' rounds cost less? And `region`?
 3. What does a lost zone cost the others, and how many false alarms do quick detectors give on machines that lose cores?
+
+Two clusters were used, with 4 cores for each control process and 8 for the rest. The first had 93 machines, and ran a47efcfa with the plain agent. The second had 156, and ran ed1dff4e with the agent of `make build`, whose profile predates the cache and the floor.
+After each run on the second, the two to six machines that had lost the most cores were left out. Each row is one run, with p50 and p99 in ms. **Builds and clusters changed together, so no gain below belongs to one change.**
+
+### The full load
+
+| run | machines | time to effect | the limit | ratio | first try | the worst judged tenant's | violations | verdict |
+|---|---|---|---|---|---|---|---|---|
+| [switch 1](runs/0.5.0/switch-1.md) | 92 | 67; 2,296 | 29; 443 | 2.3; 5.2 | 96.4% | 30% | 27,748 | invalid |
+| [switch 2](runs/0.5.0/switch-2.md) | 84 | 101; 1,187 | 38; 212 | 2.6; 5.6 | 97.9% | 73% | 6,630 | failed |
+| [switch 3](runs/0.5.0/switch-3.md) | 155 | 51; 304 | 22; 135 | 2.3; 2.2 | 99.66% | 89.2% | 0 | failed |
+| [switch 4](runs/0.5.0/switch-4.md) | 149 | 49; 235 | 22; 111 | 2.2; 2.1 | 99.77% | at least 95% | 0 | **passed** |
+| [switch 5](runs/0.5.0/switch-5.md) | 147 | 48; 389 | 21; 148 | 2.2; 2.6 | 99.68% | 94.85% | 0 | failed |
+
+A tenant's first try must be 95%, which is all that runs 3 and 5 missed. The switch adds about 5 ms to a packet, and so raises the limit too. No run without it was made on this many machines.
+
+| typical change in the run that passed, ms | the store answers | half of its hosts | 90% | the last | in effect | the limit |
+|---|---|---|---|---|---|---|
+| a boot, whose one host is its own | 9.5 | | | 12 | 59 | 27 |
+| an edit on most hosts | 11 | 20 | 28 | **91** | 93 | 35 |
+
+The hosts' machines spent 5% of their cores' time computing for Meshgate, 4% sending, 9% in the benchmark and 9% in the tunnel and other programs. 13% was stolen, and 60% idle.
+
+| target | now | in the way |
+|---|---|---|
+| three runs pass, at 99.99% first try | one of three, at 99.7% | In each run one machine lost 6 of its 8 cores for a second. It had a part in 22 to 46% of the retried connections. |
+| each kind within twice its limit | 1.5 to 2.6 at p50, and 2.0 to 5.5 at p99 | An edit spends two thirds of its time between 90% of the hosts and the last. A boot is at its host after 12 ms, and its first packets take the other 47, through the switch. |
+| a p99 of 250 ms for each kind | boots 235, moves 211, rules 438 | the same last host |
+| a short stall moves nobody in crowds | 1,600 to 3,600 moves a run, and no election | Relays' machines lose cores too, and a first stall of 50 ms moves a relay's agents by design. |
+
+### 1,000 changes a second
+
+`corvale-churn` for 42 s at 25,000 connections a second, without the switch.
+
+| run | machines | all changes | small tenants | the largest tenant | writes refused | violations | verdict |
+|---|---|---|---|---|---|---|---|
+| [churn 2](runs/0.5.0/churn-2.md) | 92 | 275; 4,519 | 64; 210 | 1,067; 4,785 | 276 | 797 | failed |
+| [churn 3](runs/0.5.0/churn-3.md) | 155 | 121; 2,536 | 69; 159 | 449; 2,566 | 194 | 0 | **passed** |
+
+In a typical second before the burst, the median change of the second run took 62 ms, and the slowest of its 100 took 185. One second of 24 had a change over 250 ms, at 533. The run had one election without a fault.
+**The burst misses its second.** Its queue grows to a median of 1.5 s, and is gone within two seconds of its end. The two API servers then use 4 cores, and one machine with 4 cores has a part in all 43 of the slowest changes. [Bursts](bursts.md) has what a write costs there.
+
+**`region` gave no result.** It was tried on 151 machines, for 25 s, without its burst and at 25,000 connections a second. It had not ended after 255 s, when the cluster's budget did. Its log was copied only at the end, and so was lost: it is not known where it stood.
+
+### A lost zone
+
+`corvale-zones` at 50,000 connections a second. The workload [was made easier](zones.md) between the runs: a lost zone's VMs open no connection, and no address moves between tenants.
+
+| run | machines | the slowest change after a freeze; a death | changes that need only live hosts | writes refused | broken; failed | verdict |
+|---|---|---|---|---|---|---|
+| [zones 1](runs/0.5.0/zones-1.md) | 93 | 11,836; never | 338; never | 1,332 | 5,997; 39,988 | failed |
+| [zones 2](runs/0.5.0/zones-2.md) | 150 | 3,036; 3,234 | 59; 707 | 0 | 4; 119 | failed |
+
+**The target of 300 ms is missed by ten times.** The slowest are moves of floating IPs, at just over 3 s, which fits a wait for the lost zone's gateways. That was not traced. The six printed violations all began in the ten seconds after the zone came back, and bare packets took up to 2 s in that run.
