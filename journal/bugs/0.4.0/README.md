@@ -18,3 +18,5 @@
 - [A virtual IP went to another project while its holder's host was cut off](virtual-ip-with-a-cut-off-holder.md)
 - [A simulated member refused a SYN for a socket from before its boot](simulated-member-remembers-a-socket.md)
 - [Six holes in the first version of the floor](holes-in-the-floor.md)
+- [The checker took a slow write for a wrong refusal](a-slow-write-taken-for-a-wrong-refusal.md)
+- [Two races in tests](two-races-in-tests.md)

@@ -32,6 +32,8 @@ struct Stub {
     received: Vec<u8>,
     /// How long each packet takes at least.
     cost: Duration,
+    /// How long a packet may wait.
+    patience: Duration,
     losses: Losses,
     load: Load,
 }
@@ -45,7 +47,7 @@ impl Role for Stub {
     fn failure(&self) -> Option<&'static str> { (self.reads > 3).then_some("it is gone") }
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
     fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { std::thread::sleep(self.cost); self.received.extend(&*bytes) }
-    fn is_overdue(&self, arrival: Arrival) -> bool { arrival.waited > MAX_WAIT }
+    fn is_overdue(&self, arrival: Arrival) -> bool { arrival.waited > self.patience }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
     fn set_current(&mut self, _: bool) {}
@@ -111,6 +113,7 @@ fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
             reads: 0,
             received: Vec::new(),
             cost: Duration::ZERO,
+            patience: MAX_WAIT,
             losses: Losses::default(),
             load: Load::default(),
         },
@@ -163,6 +166,7 @@ fn a_costly_verdict_ends_its_turn_at_the_lock() {
 #[test]
 fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_were() {
     let (_, _, worker) = start();
+    worker.lock().role.patience = Duration::MAX;
     let (mut access, mut intake) = (Access::new(&worker, None), Intake::new(1));
     let packets = [150, 140, 900].map(|length| [vec![0xc4], vec![0; length]].concat());
     let socket = access.outbound().socket(Source::Tunnel).try_clone().unwrap();
@@ -173,6 +177,11 @@ fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_w
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     assert_eq!(socket.peek(&mut [0; 2_000]).unwrap(), packets.concat().len());
     intake.read(Source::Tunnel, 10, &mut access);
-    let (count, received) = intake.end_turn(&mut access, |it| it.role.received.clone());
+    let (count, ()) = intake.end_turn(&mut access, |_| ());
+    // A turn that has lost its core leaves packets in the queue.
+    while intake.has_queue() {
+        intake.end_turn(&mut access, |_| ());
+    }
+    let received = access.with(|it, _| it.role.received.clone());
     assert_eq!((count, received), (3, packets.concat()));
 }

@@ -116,7 +116,9 @@ async fn a_port_turns_active_and_nova_hears_when_its_host_has_it_and_its_device(
     assert_eq!((status().await, told.lock().len()), (json!("DOWN"), 0));
 
     applied.lock().0 = Revision(waited["revision"].as_u64().unwrap());
-    assert_eq!(wait(60_000).await["done"], true);
+    // The server's own upkeep may have made a later revision meanwhile.
+    let path = format!("/meshgate/v1/wait?timeout_ms=60000&revision={}", waited["revision"]);
+    assert_eq!(api.get("admin", &path).await.body["done"], true);
     assert_eq!((status().await, told.lock().len()), (json!("DOWN"), 0));
 
     let id = ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
