@@ -75,7 +75,7 @@ test: ## Run the lints and all tests, and count those that this machine cannot r
 # The steps of a stage run side by side, and each prints its output and its time when it has ended.
 STAGE := --no-print-directory --jobs --output-sync --keep-going
 test-steps:
-	@status=0; for steps in 'build fmt clippy python hooks guest etcd' 'computing waiting' packaged; do \
+	@status=0; for steps in 'build fmt clippy python hooks guest etcd' rust packaged; do \
 		$(MAKE) $(STAGE) $$(printf 'timed-step-%s ' $$steps) || status=1; \
 	done; exit $$status
 
@@ -106,8 +106,9 @@ step-guest:
 step-etcd: bin/etcd
 	cd etcd && CGO_ENABLED=0 go test -buildvcs=false -vet=off .
 
-step-computing step-waiting: step-%:
-	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast --config 'target."cfg(unix)".runner=["$(CURDIR)/tests/lane", "$*"]'
+# Alone, because some of these tests start real clusters, whose timers suffer on full cores.
+step-rust:
+	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 
 step-packaged:
 	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent
@@ -166,7 +167,7 @@ smoke: bin/etcd ## The same briefly, with the tests' own build: wrong answers co
 	rm -rf out/smoke && mkdir -p out/smoke/bin
 	ln -s $(abspath deploy tests) out/smoke
 	install bin/etcd $(addprefix $(TARGET)/$(PROFILE:dev=debug)/,meshgate meshgate-lab meshgate-agent) out/smoke/bin
-	python3 tests/contract/check.py out/smoke/records --smoke --project out/smoke --jobs $$(($$(nproc) / 2 + 1)) $(ARGS)
+	python3 tests/contract/check.py out/smoke/records --smoke --project out/smoke --jobs $$(($$(nproc) / 3 + 1)) $(ARGS)
 
 cases: programs ## Play each bug's case and its control on real processes; ARGS='NAME...' for some; needs root
 	tests/cases/run $(ARGS)

@@ -14,6 +14,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
 - [joining](joining.md): who holds the secret, tokens that need no record, renewal, and packages under real systemd.
+- [ci](ci.md): which checks run side by side, and why the others do not.
 - [containers](containers.md): one command for a role, one image, and relays that come and go.
 - [moving-in](moving-in.md): keeping Neutron's ids, a dry run on a copy of the store, and what must wait while Neutron still runs.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
