@@ -20,3 +20,4 @@
 - [Six holes in the first version of the floor](holes-in-the-floor.md)
 - [The checker took a slow write for a wrong refusal](a-slow-write-taken-for-a-wrong-refusal.md)
 - [Two races in tests](two-races-in-tests.md)
+- [A held answer arrives after its rule has gone](a-held-answer-and-a-later-rule.md)
