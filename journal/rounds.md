@@ -60,6 +60,22 @@ With 60 hosts at a quarter of the rate, on five busy cores, one pair of runs sho
 
 All of those failed. **So on one machine the hosts' cores fail first, at about 1,000 changes a second.** The mistranslated and wrongly allowed packets came in runs whose hosts were many seconds late, and the benchmark rests an address for only 1 s. They were not traced.
 
+### Later, the loss was gone
+
+The same steady run, with df0affb7 in the place of 728a20ff, on another such machine and new seeds. All six runs passed, and none refused a write. Each was preceded by `corvale` on 4,000 hosts at 20,000 a second, and those six passed too.
+
+| three pairs, in turn | 6d6dcee4 | df0affb7 |
+|---|---|---|
+| `corvale-churn`: time to effect, p50 | 81; 51; 53 | 62; 38; 55 |
+| its p99 | 307; 213; 187 | 286; 200; **303** |
+| its hosts' cores | 15.9; 15.0; 14.9 | 14.9; 13.7; 14.6 |
+| `corvale`: time to effect, p50 | 30; 8.2; 8.1 | 14; **10; 9.2** |
+| its p99 | 212; 72; 70 | 138; **88; 79** |
+| its CPU for a connection, µs | 1,281; 1,065; 1,025 | 1,191; **1,100; 1,083** |
+
+The first pair ran while the machine was disturbed. In the other two, `corvale` was a little slower, and took 3 to 6% more CPU. The old build also did better here than above, so the machine may explain part of the earlier loss, and the later rule for the config log the rest.
+The burst and the higher rates were not run again, so their wrong packets stay untraced. The target of 100 ms is still missed.
+
 ## What a host does for a change
 
 In a profile of 40 hosts at 600 writes a second, a third of their time went to packets, a quarter to taking in batches, and 7% to listing their devices. Entering the entries into the tables was 6%. No one function had more than that.

@@ -78,7 +78,7 @@ Their queues were nearly all on the way in, while half of their cores were idle 
 
 ## One machine
 
-[Three pairs of runs](../docs/performance.md#4000-hosts-on-one-machine) at 20,000 a second show no gain in time beyond the noise, and 4 to 6% less CPU. The target of 600 µs had no attempt, and 50,000 a second was not run.
+Three pairs of runs at 20,000 a second (0.4.0 and then f4843987: p99 143, 73, 58 and 99, 61, 60 ms; CPU 1,124, 1,020, 986 and 1,051, 979, 942 µs) show no gain in time beyond the noise, and 4 to 6% less CPU. The target of 600 µs had no attempt, and 50,000 a second was not run.
 One run had 998 moves between relays with no fault, where 0.4.0 had none. With 18 quiet cores, a stall of 592 ms gave 672 ms of silence, and nothing failed. On four busy cores the same script broke 670 and 3,012 connections.
 
 A later look for those 400 µs found nothing to remove. With 120 hosts at 7 connections a second each and the plain `release` agent, the kernel's switching and waking led the agents' profile with 22%. No function of ours had more than 2.4%.
