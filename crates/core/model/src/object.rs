@@ -275,6 +275,10 @@ pub struct Host {
     #[schema(5)]
     #[serde(skip)]
     pub is_drained: bool,
+    /// How many load balancers' proxies it takes. Only an operator says so, because a proxy is given its tenant's keys.
+    #[schema(6)]
+    #[serde(skip)]
+    pub proxies: u32,
     /// What a newer release added.
     #[schema(unknown)]
     #[serde(skip)]
@@ -285,7 +289,7 @@ impl Host {
     /// In no zone, and not drained.
     pub fn new(name: impl Into<String>, tunnel: SocketAddr, role: HostRole) -> Self {
         let (name, zone) = (name.into(), String::new());
-        Self { name, tunnel, role, zone, is_drained: false, unknown: Unknown::NONE }
+        Self { name, tunnel, role, zone, is_drained: false, proxies: 0, unknown: Unknown::NONE }
     }
 }
 

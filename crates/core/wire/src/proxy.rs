@@ -64,6 +64,26 @@ pub mod metadata {
     pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
 }
 
+/// How a host asks an API server for a proxy's key: `GET` at the [`metadata`] listener, with its [`PORT_HEADER`](metadata::PORT_HEADER).
+pub mod secrets {
+    use meshgate_model::proxy::{Content, SecretRef};
+
+    /// What marks such a request. A guest's never has it.
+    pub const SECRET_HEADER: &str = "meshgate-secret";
+    /// The longest answer.
+    pub const MAX_BYTES: usize = 1 << 20;
+
+    /// The value of that header.
+    pub fn name(secret: SecretRef) -> String {
+        let content = match secret.content {
+            Content::Identity => "identity",
+            Content::Authorities => "authorities",
+            Content::Revocations => "revocations",
+        };
+        format!("{content}-{}", secret.id)
+    }
+}
+
 /// The source ports of the connections that the proxy opens to guests.
 pub const CLIENT_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 

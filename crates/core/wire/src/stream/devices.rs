@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meshgate_model::{HostId, ObjectRef, Version};
+use meshgate_model::{HostId, Id, ObjectRef, Version};
 use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
 use super::{put_message, take_message};
@@ -107,6 +107,27 @@ impl Starts {
     }
 }
 
+/// What a host says of one load balancer's proxy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct ProxyReport {
+    /// Its port.
+    #[schema(1)]
+    pub port: ObjectRef,
+    /// The [version](meshgate_model::proxy::Proxy::version) by which it serves every new connection. Zero while it serves none.
+    #[schema(2)]
+    pub serves: Version,
+    /// A version that it has failed to serve, and why. It goes on trying.
+    #[schema(3)]
+    pub failure: Option<(Version, String)>,
+    /// The members that fail their checks, sorted.
+    #[schema(4)]
+    pub failing: Vec<Id>,
+    /// The members whose first check has yet to end, sorted. The others of that version pass, if they have a monitor.
+    #[schema(5)]
+    pub unchecked: Vec<Id>,
+}
+
 /// All the devices of one host, sorted by port. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Devices {
@@ -117,9 +138,16 @@ pub struct Devices {
     pub physical_networks: Arc<[(String, String)]>,
     /// The gateway that the host would have sent to when it made the list.
     pub gateway: Option<HostId>,
+    /// Its load balancers' proxies. `None` while it cannot run any.
+    pub proxies: Option<Arc<[ProxyReport]>>,
 }
 
 impl Devices {
+    /// What it says of the proxy on this port.
+    pub fn proxy(&self, port: ObjectRef) -> Option<&ProxyReport> {
+        self.proxies.as_ref()?.iter().find(|it| it.port == port)
+    }
+
     /// The device of this port.
     pub fn get(&self, port: ObjectRef) -> Option<&Device> {
         self.all.get(self.all.binary_search_by_key(&port, |device| device.port).ok()?)
@@ -136,6 +164,7 @@ impl Devices {
             && self.hook_missing == other.hook_missing
             && self.physical_networks == other.physical_networks
             && self.gateway == other.gateway
+            && self.proxies == other.proxies
     }
 }
 
@@ -160,6 +189,10 @@ struct DeviceList {
     physical_networks: Vec<(String, String)>,
     #[schema(4)]
     gateway: Option<HostId>,
+    #[schema(10)]
+    runs_proxies: bool,
+    #[schema(11)]
+    proxies: Vec<ProxyReport>,
 }
 
 impl Value<'_> for Devices {
@@ -169,15 +202,18 @@ impl Value<'_> for Devices {
             hook_missing: self.hook_missing,
             physical_networks: self.physical_networks.to_vec(),
             gateway: self.gateway,
+            runs_proxies: self.proxies.is_some(),
+            proxies: self.proxies.as_deref().unwrap_or_default().to_vec(),
         }
         .put(number, out);
     }
 
     fn take(raw: Raw<'_>) -> Result<Self, Error> {
-        let DeviceList { devices, hook_missing, physical_networks, gateway } =
+        let DeviceList { devices, hook_missing, physical_networks, gateway, runs_proxies, proxies } =
             DeviceList::take(raw)?;
         let physical_networks = physical_networks.into();
-        Ok(Self { hook_missing, physical_networks, gateway, ..devices.into() })
+        let proxies = runs_proxies.then(|| proxies.into());
+        Ok(Self { hook_missing, physical_networks, gateway, proxies, ..devices.into() })
     }
 
     fn describe(proto: &mut Proto) -> String {

@@ -15,7 +15,7 @@ use meshgate_schema::Message;
 
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warnings};
 pub use control::{FromApi, HostLag, MAX_AGENTS_AHEAD, Progress, ToApi};
-pub use devices::{Device, Devices, MAX_DEVICES, Starts};
+pub use devices::{Device, Devices, MAX_DEVICES, ProxyReport, Starts};
 pub use id_set::IdSet;
 pub use probe::{RelayCall, RelayProbe, ZoneTag};
 pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
