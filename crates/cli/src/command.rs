@@ -113,6 +113,8 @@ pub enum Command {
     Issuer(machine::issuer::Args),
     /// Serve metadata and DNS to one host's guests
     Proxy(meshgate_proxy::Args),
+    /// Run the web load balancers' proxies that are placed on one host
+    Web(meshgate_web::Args),
 
     /// Start a cluster, play a workload file against it, and report
     Bench,
@@ -172,6 +174,7 @@ impl Command {
             Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
+            Self::Web(args) => meshgate_web::run(args).await?.into(),
             Self::Proxy(_) | Self::Run(_) => bail!("this must start before the runtime does"),
             Self::Completion { shell } => print_completion(shell, Cli::command())?.into(),
         })

@@ -14,3 +14,4 @@ pub mod proxy;
 pub mod stream;
 pub mod tunnel;
 pub mod vm;
+pub mod web;

@@ -45,6 +45,21 @@ pub fn outlive_parent(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(detach) }
 }
 
+/// Gives the child hard limits on its open files and its bytes of memory, and no core dump.
+pub fn limit_child(command: &mut Command, files: u64, bytes: u64) -> &mut Command {
+    let limit = move || {
+        for (kind, most) in
+            [(libc::RLIMIT_NOFILE, files), (libc::RLIMIT_AS, bytes), (libc::RLIMIT_CORE, 0)]
+        {
+            // SAFETY: it only reads the limit, which outlives the call.
+            check(unsafe { libc::setrlimit(kind, &libc::rlimit { rlim_cur: most, rlim_max: most }) })?;
+        }
+        Ok(())
+    };
+    // SAFETY: the closure makes only calls that are safe after a fork, and allocates nothing.
+    unsafe { command.pre_exec(limit) }
+}
+
 /// Lets the child ask [`has_been_stopped`]. A SIGCONT that is blocked still has its effect, and stays pending.
 pub fn remember_stops(command: &mut Command) -> &mut Command {
     // SAFETY: all zeroes are an empty set, which outlives both calls.

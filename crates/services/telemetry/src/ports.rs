@@ -7,3 +7,4 @@ pub const API: u16 = 9703;
 pub const HOST: u16 = 9704;
 pub const GATEWAY: u16 = 9705;
 pub const PROXY: u16 = 9706;
+pub const WEB: u16 = 9707;

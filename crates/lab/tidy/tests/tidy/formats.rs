@@ -40,6 +40,7 @@ pub fn stored() -> Proto {
 pub fn described() -> Proto {
     let mut proto = stored();
     proto.add::<meshgate_wire::proxy::ToProxy>().add::<meshgate_wire::proxy::FromProxy>();
+    proto.add::<meshgate_wire::web::ToSupervisor>().add::<meshgate_wire::web::Reports>();
     proto.add::<EntryList>().add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
     meshgate_datapath::describe_formats(&mut proto);
     proto

@@ -1,4 +1,4 @@
-//! The agent's end of the stream to its proxy. The agent listens, and never waits for the proxy.
+//! The agent's end of the stream to its proxy, or to the supervisor of its web proxies. The agent listens, and never waits.
 
 use std::{
     io::{self, ErrorKind, Read, Write},
@@ -6,7 +6,8 @@ use std::{
     path::Path,
 };
 
-use meshgate_wire::{proxy::ToProxy, stream::put_message};
+use meshgate_schema::Message;
+use meshgate_wire::stream::put_message;
 use mio::{Interest, Registry, net::UnixStream};
 
 use super::{Source, listen_unix};
@@ -68,7 +69,7 @@ impl ProxyStream {
     }
 
     /// Queues a message, if a proxy is connected.
-    pub fn send(&mut self, message: &ToProxy) {
+    pub fn send<'a>(&mut self, message: &impl Message<'a>) {
         if self.stream.is_some() {
             put_message(&mut self.outbox, message);
         }

@@ -107,6 +107,12 @@ impl Host {
         FlowPage { found, next: rest.next().filter(|_| has_port).map(|next| FlowCursor(next.slot)) }
     }
 
+    /// The config of a port that is placed here, and its network's MTU.
+    pub fn placed_port(&self, port: ObjectRef) -> Option<(&meshgate_model::Port, u16)> {
+        let config = self.executor.ports.find(port)?.config.as_ref()?;
+        Some((config, self.executor.config.tenant(port.tenant)?.mtu(config.network)?))
+    }
+
     /// The port's `device_id`, once the config is known to be newer than the attached guest. Older config may name the one before.
     pub fn server_of(&self, port: ObjectRef) -> Option<uuid::Uuid> {
         self.executor.ports.find(port)?.confirmed_server()

@@ -7,6 +7,7 @@ mod physical;
 mod proxy;
 mod saved_meters;
 mod stalls;
+mod web;
 
 use std::{
     io,
@@ -98,6 +99,7 @@ impl Role for HostShell {
 
     fn set_current(&mut self, is_current: bool) {
         self.host.set_current(is_current);
+        self.vms.proxy.iter_mut().for_each(|it| it.web.is_current = is_current);
     }
 
     fn hear_of_watches(&mut self, news: WatchNews, uplink: &mut Uplink) {
@@ -137,6 +139,7 @@ impl Role for HostShell {
             tracing::error!(%error, "the datapath refused an update");
         }
         self.vms.taps.iter_mut().for_each(Taps::on_config);
+        self.vms.proxy.iter_mut().for_each(|it| it.web.note_change(update.tenant));
         self.follow_guests(now, uplink);
     }
 
@@ -144,7 +147,8 @@ impl Role for HostShell {
         match source {
             Source::EdgeSocket => Some(Edge::Socket(self.vms.socket.as_ref()?.handle())),
             Source::Proxy => {
-                self.vms.proxy.as_mut()?.stream.is_ready = true;
+                let proxy = self.vms.proxy.as_mut()?;
+                (proxy.stream.is_ready, proxy.web.stream.is_ready) = (true, true);
                 None
             }
             Source::Device(number) if let Some((_, device)) = self.vms.physical.get(number) => {
@@ -306,6 +310,7 @@ impl Role for HostShell {
         self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
         self.follow_guests(now, uplink);
         self.read_proxy(now, uplink);
+        self.vms.proxy.iter_mut().for_each(|it| it.web.read(now));
         self.answer_misses(now);
         self.vms.physical.on_timer(now);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
@@ -324,7 +329,10 @@ impl Role for HostShell {
 
     fn flush(&mut self) {
         self.vms.socket.iter_mut().for_each(VmSocket::flush);
-        self.vms.proxy.iter_mut().for_each(|proxy| proxy.stream.flush());
+        if let Some(proxy) = &mut self.vms.proxy {
+            proxy.stream.flush();
+            proxy.web.tell(&self.host, &self.vms.placed);
+        }
     }
 }
 

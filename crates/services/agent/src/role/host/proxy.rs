@@ -14,7 +14,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use super::{HostShell, Outputs, name_misses::NameMisses, name_watches::NameWatches};
+use super::{HostShell, Outputs, name_misses::NameMisses, name_watches::NameWatches, web::Web};
 use crate::{Args, clock, net::ProxyStream, role::Uplink};
 
 /// A proxy that has missed this many reports of its health is reported as down.
@@ -22,6 +22,7 @@ const MISSED_REPORTS: u32 = 5;
 
 pub struct Proxy {
     pub stream: ProxyStream,
+    pub web: Web,
     frames: ProxyShares,
     /// Counted apart, because one frame of TCP can hold many queries.
     lookups: ProxyShares,
@@ -41,6 +42,7 @@ impl Proxy {
         let (frames, lookups, watches, misses, reported) = Default::default();
         Ok(Some(Box::new(Self {
             stream,
+            web: Web::open(path, registry)?,
             frames,
             lookups,
             watches,
@@ -72,7 +74,8 @@ impl Proxy {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.stream.is_ready.then_some(Duration::ZERO).or_else(|| self.misses.deadline())
+        let own = self.stream.is_ready.then_some(Duration::ZERO).or_else(|| self.misses.deadline());
+        own.into_iter().chain(self.web.deadline()).min()
     }
 
     pub fn trouble(&self, now: Duration) -> ProxyTrouble {

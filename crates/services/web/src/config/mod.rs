@@ -1,0 +1,154 @@
+//! HAProxy's files for one proxy. A tenant's text enters them only through `text`.
+
+mod backend;
+mod frontend;
+mod policies;
+mod text;
+mod tls;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::{self, Write},
+    net::IpAddr,
+};
+
+use meshgate_model::{
+    Id,
+    proxy::{Action, Backend, CHECK_PORT, Frontend, Proxy},
+};
+use meshgate_wire::web::ProxyPort;
+
+use crate::folder::CONFIG;
+
+/// The file that names all the others.
+pub const MAIN_FILE: &str = "haproxy.cfg";
+const STATE_FILE: &str = "states";
+
+/// HAProxy reads a line of commands into one buffer of 16 KiB.
+const COMMANDS_IN_A_LINE: usize = 100;
+
+/// What the files depend on besides the tenant's config.
+pub struct Setting<'a> {
+    /// The folder that has `config` and `secrets`, as HAProxy sees it. It is empty in a jail.
+    pub root: &'a str,
+    /// Where HAProxy takes commands.
+    pub commands: &'a str,
+    /// How many it has.
+    pub threads: u8,
+    /// Whether it runs the monitors.
+    pub has_checks: bool,
+    /// The members' states to begin with.
+    pub states: Option<String>,
+}
+
+/// The files as they are being written.
+struct Draft<'a> {
+    port: &'a ProxyPort,
+    setting: &'a Setting<'a>,
+    main: String,
+    others: BTreeMap<String, String>,
+}
+
+/// Each file of the folder `config`, by its name.
+pub fn files(port: &ProxyPort, setting: &Setting) -> BTreeMap<String, String> {
+    let mut draft = Draft { port, setting, main: String::new(), others: BTreeMap::new() };
+    draft.global();
+    for frontend in &port.proxy.frontends {
+        draft.frontend(frontend);
+        pools_of(&port.proxy, frontend).for_each(|pool| draft.backend(frontend, pool));
+    }
+    draft.others.insert(MAIN_FILE.into(), draft.main);
+    draft.others
+}
+
+impl Draft<'_> {
+    fn line(&mut self, line: impl fmt::Display) {
+        _ = writeln!(self.main, "{line}");
+    }
+
+    /// Adds a file, and returns its path.
+    fn file(&mut self, name: &str, text: String) -> String {
+        self.others.insert(name.into(), text);
+        format!("{}/{CONFIG}/{name}", self.setting.root)
+    }
+
+    fn global(&mut self) {
+        let Setting { commands, threads, states, .. } = self.setting;
+        let states = self.file(STATE_FILE, states.clone().unwrap_or_else(|| "1\n".into()));
+        self.line(format_args!(
+            "global
+  nbthread {threads}
+  stats socket {commands} level admin expose-fd listeners
+  server-state-file {states}
+  max-spread-checks 1s
+  ssl-load-extra-files none
+  ssl-server-verify required
+defaults
+  load-server-state-from-file global
+  option idle-close-on-response
+  retries 3
+  option redispatch 1
+backend nowhere
+  mode http
+  timeout connect 1s
+  timeout server 1s"
+        ));
+        if self.port.proxy.frontends.iter().all(|it| it.port != CHECK_PORT) {
+            self.line("frontend alive\n  timeout client 1s\n  tcp-request connection reject");
+            self.bind(CHECK_PORT, "");
+        }
+    }
+
+    fn bind(&mut self, port: u16, options: &str) {
+        for &address in &self.port.addresses {
+            self.line(format_args!("  bind {}{options}", endpoint(address, port)));
+        }
+    }
+}
+
+/// Those that a frontend can send to.
+fn pools_of<'a>(proxy: &'a Proxy, frontend: &Frontend) -> impl Iterator<Item = &'a Backend> + use<'a> {
+    let of_policies = frontend.policies.iter().filter_map(|it| match it.action {
+        Action::Pool(pool) => Some(pool),
+        _ => None,
+    });
+    let named = BTreeSet::from_iter(of_policies.chain(frontend.default_pool));
+    proxy.backends.iter().filter(move |it| named.contains(&it.pool))
+}
+
+/// A pool is a backend for each of its listeners, whose mode and timeouts it takes.
+fn backend_name(frontend: &Frontend, pool: Id) -> String {
+    format!("l{}-p{}", frontend.listener.0, pool.0)
+}
+
+fn server_name(member: Id) -> String {
+    format!("m{}", member.0)
+}
+
+/// The member that HAProxy knows by this name.
+pub fn member_of(server: &str) -> Option<Id> {
+    server.strip_prefix('m')?.parse().ok().map(Id)
+}
+
+/// Lines of commands that keep the process for `old` from the members that `new` lacks, where it has others to use.
+pub fn withdrawals(old: &Proxy, new: &Proxy) -> Vec<String> {
+    let kept = BTreeSet::from_iter(new.backends.iter().flat_map(|it| &it.servers).map(|it| it.via));
+    let mut commands = Vec::new();
+    for frontend in &old.frontends {
+        for pool in pools_of(old, frontend) {
+            let (stay, go): (Vec<_>, Vec<_>) = pool.servers.iter().partition(|it| kept.contains(&it.via));
+            let backend = backend_name(frontend, pool.pool);
+            let go = go.into_iter().filter(|_| !stay.is_empty());
+            commands.extend(go.map(|it| format!("disable server {backend}/{}", server_name(it.member))));
+        }
+    }
+    commands.chunks(COMMANDS_IN_A_LINE).map(|it| it.join(";")).collect()
+}
+
+fn endpoint(address: IpAddr, port: u16) -> String {
+    format!("{}@{address}:{port}", family(address))
+}
+
+fn family(address: IpAddr) -> &'static str {
+    if address.is_ipv4() { "ipv4" } else { "ipv6" }
+}

@@ -1,0 +1,94 @@
+//! The supervisor of a host's web proxies. Each is stock HAProxy, as the guest of one port of its tenant.
+//!
+//! The agent says what to run (`link`). One task for each port (`proxy`) compares that with what runs, so that
+//! a slow proxy holds up no other. It writes HAProxy's file (`config`), and starts a process (`worker`) in a
+//! jail (`sandbox`) that has only the port's device (`network`).
+//!
+//! No connection passes through this process, and the proxies outlive it. The next one finds them by `folder`.
+
+pub mod config;
+mod folder;
+mod health;
+mod link;
+mod metrics;
+mod network;
+mod proxies;
+mod proxy;
+mod sandbox;
+mod secrets;
+mod worker;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use meshgate_pki::Credentials;
+use meshgate_telemetry::{Health, MetricsArgs, registry};
+use meshgate_wire::web::socket_beside;
+
+use crate::{folder::Folders, metrics::Metrics, proxies::Proxies, secrets::Secrets};
+
+/// Run the web load balancers' proxies that are placed on one host
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The agent's --proxy-socket
+    #[arg(long, value_name = "PATH")]
+    pub agent_socket: PathBuf,
+    /// The agent's --credentials
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Where to keep the proxies' files. It holds tenants' keys, so it must be on a tmpfs
+    #[arg(long, value_name = "DIR")]
+    pub runtime_dir: PathBuf,
+    /// The --metadata-listen of every API server. Without any, no proxy gets a key for TLS
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<SocketAddr>)]
+    pub metadata_servers: Vec<SocketAddr>,
+    /// HAProxy 2.6 or later. It must be under /usr, which is all that a proxy sees of the machine
+    #[arg(long, value_name = "PATH", default_value = "/usr/sbin/haproxy")]
+    pub haproxy: PathBuf,
+    /// What each proxy may use
+    #[command(flatten)]
+    pub limits: Limits,
+    /// Where metrics are served.
+    #[command(flatten)]
+    pub metrics: MetricsArgs,
+}
+
+/// What each proxy may use.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Limits {
+    /// The threads of each proxy. Together with its processes from before an edit, it gets one core more than this
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub proxy_threads: u8,
+    /// The memory of each proxy. It takes about 9 connections at a time for each MiB
+    #[arg(long, value_name = "MIB", default_value_t = 1_024)]
+    #[arg(value_parser = clap::value_parser!(u32).range(128..=65_536))]
+    pub proxy_memory_mib: u32,
+}
+
+impl Limits {
+    fn memory_bytes(self) -> u64 {
+        u64::from(self.proxy_memory_mib) << 20
+    }
+}
+
+/// What all the proxies' tasks use.
+struct Shared {
+    haproxy: PathBuf,
+    limits: Limits,
+    secrets: Secrets,
+    metrics: Metrics,
+}
+
+/// Returns only if it cannot go on.
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let haproxy = sandbox::find_haproxy(&args.haproxy)?;
+    let folders = Folders::open(&args.runtime_dir)?;
+    let secrets = Secrets::new(&args.metadata_servers, &Credentials::load(&args.credentials)?)?;
+    let (mut registry, health) = (registry("web"), Health::default());
+    let metrics = Metrics::new(&mut registry);
+    args.metrics.serve(registry, health.clone()).await?;
+    let shared = Arc::new(Shared { haproxy, limits: args.limits, secrets, metrics });
+    let mut proxies = Proxies::adopt(folders, shared)?;
+    match link::follow(&socket_beside(&args.agent_socket), &mut proxies, &health).await {}
+}
