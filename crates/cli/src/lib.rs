@@ -41,7 +41,8 @@ pub fn main() -> Exit {
             }
         });
     }
-    let is_light = matches!(cli.command, command::Command::StoreGuard(_) | command::Command::Web(_));
+    let is_light =
+        matches!(cli.command, command::Command::StoreGuard(_) | command::Command::Web(_));
     let threads = is_light.then_some(1);
     run_on(threads, &cli.log, cli.command.run())
 }

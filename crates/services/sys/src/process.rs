@@ -52,7 +52,9 @@ pub fn limit_child(command: &mut Command, files: u64, bytes: u64) -> &mut Comman
             [(libc::RLIMIT_NOFILE, files), (libc::RLIMIT_AS, bytes), (libc::RLIMIT_CORE, 0)]
         {
             // SAFETY: it only reads the limit, which outlives the call.
-            check(unsafe { libc::setrlimit(kind, &libc::rlimit { rlim_cur: most, rlim_max: most }) })?;
+            check(unsafe {
+                libc::setrlimit(kind, &libc::rlimit { rlim_cur: most, rlim_max: most })
+            })?;
         }
         Ok(())
     };

@@ -20,7 +20,7 @@ use anyhow::{Context, ensure};
 use meshgate_model::ObjectRef;
 use meshgate_schema::{Message, Schema};
 use meshgate_wire::web::ProxyPort;
-use rustix::fs::{FsWord, statfs};
+use rustix::fs::{FlockOperation, FsWord, fcntl_lock, statfs};
 
 /// Each proxy has one of these as its user and its group. They lie above those that systemd gives to containers.
 const USERS: Range<u32> = 1_900_000_000..2_100_000_000;
@@ -52,13 +52,15 @@ impl Folders {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let (path, name) = (std::path::absolute(path)?, path.display());
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&path);
-        let lock = made.and_then(|()| File::open(&path));
+        let lock = made.and_then(|()| File::create(path.join("lock")));
         let lock = lock.with_context(|| format!("cannot use {name} as --runtime-dir"))?;
         ensure!(
             statfs(&path)?.f_type == TMPFS_MAGIC,
             "{name} is not on a tmpfs, so keys would reach a disk; choose a --runtime-dir under /run"
         );
-        lock.try_lock().with_context(|| format!("another supervisor uses {name}"))?;
+        // No child inherits this kind of lock.
+        fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive)
+            .with_context(|| format!("another supervisor uses {name}"))?;
         Ok(Self { path, _lock: lock })
     }
 

@@ -6,7 +6,7 @@
 //!
 //! No connection passes through this process, and the proxies outlive it. The next one finds them by `folder`.
 
-pub mod config;
+mod config;
 mod folder;
 mod health;
 mod link;
@@ -23,8 +23,20 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use meshgate_pki::Credentials;
 use meshgate_telemetry::{Health, MetricsArgs, registry};
 use meshgate_wire::web::socket_beside;
+use rustix::thread::CapabilitySet;
 
 use crate::{folder::Folders, metrics::Metrics, proxies::Proxies, secrets::Secrets};
+
+/// What the supervisor needs: to make each proxy's namespaces and jail, to give it a user and its files, to find it again, and to end it.
+pub const CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN
+    .union(CapabilitySet::NET_ADMIN)
+    .union(CapabilitySet::SYS_CHROOT)
+    .union(CapabilitySet::SETUID)
+    .union(CapabilitySet::SETGID)
+    .union(CapabilitySet::CHOWN)
+    .union(CapabilitySet::SYS_PTRACE)
+    .union(CapabilitySet::DAC_READ_SEARCH)
+    .union(CapabilitySet::KILL);
 
 /// Run the web load balancers' proxies that are placed on one host
 #[derive(Clone, Debug, clap::Args)]
@@ -60,7 +72,7 @@ pub struct Limits {
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
     pub proxy_threads: u8,
-    /// The memory of each proxy. It takes about 9 connections at a time for each MiB
+    /// The memory of each proxy. It takes about 7 connections at a time for each MiB
     #[arg(long, value_name = "MIB", default_value_t = 1_024)]
     #[arg(value_parser = clap::value_parser!(u32).range(128..=65_536))]
     pub proxy_memory_mib: u32,

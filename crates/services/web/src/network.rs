@@ -8,7 +8,7 @@ use std::{
     io::{self, Write},
     net::IpAddr,
     os::fd::AsFd,
-    process::{self, Command, Stdio},
+    process::{Command, Stdio},
     sync::Arc,
     thread,
 };
@@ -79,15 +79,18 @@ impl Namespace {
         let (ProxyPort { mac, mtu, .. }, device) = (port, port.port.tap_name());
         let (mut inner, mut outer) = (String::new(), String::new());
         if !has_device(port.port) {
-            writeln!(inner, "link add eth0 type veth peer name {device} netns {}", process::id())?;
+            let here = rustix::thread::gettid().as_raw_pid();
+            writeln!(inner, "link add eth0 type veth peer name {device} netns {here}")?;
         }
         writeln!(inner, "link set eth0 address {mac} mtu {mtu} up")?;
         for &address in &port.addresses {
             writeln!(inner, "address replace {address} dev eth0")?;
         }
-        let has_family = |vip: &&IpAddr| port.addresses.iter().any(|it| it.is_ipv4() == vip.is_ipv4());
+        let has_family =
+            |vip: &&IpAddr| port.addresses.iter().any(|it| it.is_ipv4() == vip.is_ipv4());
         for vip in port.proxy.vips.iter().filter(has_family) {
-            let (next_hop, all) = (port.proxy.next_hop, if vip.is_ipv4() { "0.0.0.0/0" } else { "::/0" });
+            let (next_hop, all) =
+                (port.proxy.next_hop, if vip.is_ipv4() { "0.0.0.0/0" } else { "::/0" });
             writeln!(inner, "neighbour replace {vip} lladdr {next_hop} dev eth0 nud permanent")?;
             writeln!(inner, "route replace {all} via {vip} dev eth0 onlink")?;
         }

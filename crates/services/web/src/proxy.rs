@@ -90,7 +90,21 @@ impl Proxy {
     pub fn new(port: ObjectRef, folder: Folder, shared: Arc<Shared>, board: Board) -> Self {
         let (namespace, plugged, served, current, retired, verdicts, failure) = Default::default();
         let (edits, restarts) = (Backoff::new(), Backoff::new());
-        Self { port, folder, shared, board, namespace, plugged, served, current, retired, verdicts, failure, edits, restarts }
+        Self {
+            port,
+            folder,
+            shared,
+            board,
+            namespace,
+            plugged,
+            served,
+            current,
+            retired,
+            verdicts,
+            failure,
+            edits,
+            restarts,
+        }
     }
 
     /// The last supervisor may have ended at any step of an edit. The process that it has recorded is the one to go on.
@@ -98,7 +112,8 @@ impl Proxy {
         self.served = self.folder.served();
         self.namespace = workers.iter().find_map(|it| Namespace::of_process(it.pid).ok());
         workers.sort_by_key(|it| it.generation);
-        let is_current = |it: &mut Worker| Some(it.generation) == self.served.as_ref().map(|it| it.generation);
+        let is_current =
+            |it: &mut Worker| Some(it.generation) == self.served.as_ref().map(|it| it.generation);
         self.current = workers.extract_if(.., is_current).next();
         workers.iter().for_each(Worker::retire);
         self.retired = workers;
@@ -135,7 +150,9 @@ impl Proxy {
     async fn look(&mut self) {
         if let Some((current, served)) = self.current.as_ref().zip(self.served.as_ref()) {
             match current.ask(health::COMMAND).await {
-                Ok(answer) if !answer.is_empty() => self.verdicts.update(&answer, &served.config.proxy),
+                Ok(answer) if !answer.is_empty() => {
+                    self.verdicts.update(&answer, &served.config.proxy)
+                }
                 _ => {
                     tracing::warn!(port = %self.port.uuid(), "HAProxy has ended or frozen");
                     current.kill().await;
@@ -149,7 +166,8 @@ impl Proxy {
         self.retired.retain(|it| it.end().now_or_never().is_none());
         // Each process has the limit by itself. Edits must not multiply it.
         while !self.retired.is_empty()
-            && self.workers().map(Worker::own_bytes).sum::<u64>() > self.shared.limits.memory_bytes()
+            && self.workers().map(Worker::own_bytes).sum::<u64>()
+                > self.shared.limits.memory_bytes()
         {
             tracing::warn!(port = %self.port.uuid(), "ending its oldest process, for lack of memory");
             self.shared.metrics.evictions.inc();
@@ -158,7 +176,8 @@ impl Proxy {
     }
 
     async fn mend(&mut self, wanted: Option<&ProxyPort>) {
-        let last = self.served.as_ref().filter(|_| self.current.is_none() && self.restarts.is_over());
+        let last =
+            self.served.as_ref().filter(|_| self.current.is_none() && self.restarts.is_over());
         if let Some(last) = last.map(|it| it.config.clone()) {
             if let Err(error) = self.serve(&last).await {
                 self.note_failure(&last, &error);
@@ -167,7 +186,8 @@ impl Proxy {
             self.report();
         }
         let Some(wanted) = wanted.filter(|_| self.edits.is_over()) else { return };
-        let is_crashed = self.current.is_none() && self.served.as_ref().is_some_and(|it| it.config == *wanted);
+        let is_crashed =
+            self.current.is_none() && self.served.as_ref().is_some_and(|it| it.config == *wanted);
         if !is_crashed {
             match self.serve(wanted).await {
                 Ok(()) => self.failure = None,
@@ -190,7 +210,8 @@ impl Proxy {
             None => false,
         };
         let has_checks = wanted.proxy.backends.iter().any(|it| it.check.is_some())
-            && (is_attached || self.served.as_ref().is_some_and(|it| it.has_checks) && has_device(self.port));
+            && (is_attached
+                || self.served.as_ref().is_some_and(|it| it.has_checks) && has_device(self.port));
         let is_served = |it: &Served| it.config == *wanted && it.has_checks == has_checks;
         if self.current.is_none() || !self.served.as_ref().is_some_and(is_served) {
             self.reload(wanted, has_checks, &namespace).await?;
@@ -206,7 +227,12 @@ impl Proxy {
     }
 
     /// After a failure, the process that served goes on.
-    async fn reload(&mut self, wanted: &ProxyPort, has_checks: bool, namespace: &Namespace) -> anyhow::Result<()> {
+    async fn reload(
+        &mut self,
+        wanted: &ProxyPort,
+        has_checks: bool,
+        namespace: &Namespace,
+    ) -> anyhow::Result<()> {
         let user = self.folder.prepare().context("cannot make its folder")?;
         self.fetch_secrets(wanted).await?;
         let last = self.current.as_ref().zip(self.served.as_ref());
@@ -218,15 +244,19 @@ impl Proxy {
             None => None,
         };
         let threads = self.shared.limits.proxy_threads;
-        let setting = Setting { root: "", commands: "fd@0", threads, has_checks, states };
+        let setting = Setting { threads, has_checks, states };
         for (name, text) in config::files(wanted, &setting) {
             self.folder.give(format!("{CONFIG}/{name}"), text.as_bytes())?;
         }
-        let known = self.workers().map(|it| it.generation).chain(self.served.iter().map(|it| it.generation));
+        let known = self
+            .workers()
+            .map(|it| it.generation)
+            .chain(self.served.iter().map(|it| it.generation));
         let generation = known.max().unwrap_or(0) + 1;
         let generations = (generation, self.current.as_ref().map(|it| it.generation));
         self.shared.metrics.starts.inc();
-        let worker = Worker::start((self.folder.jail(), user, namespace), generations, &self.shared).await?;
+        let worker =
+            Worker::start((self.folder.jail(), user, namespace), generations, &self.shared).await?;
         let served = Served { generation, config: wanted.clone(), has_checks };
         if let Err(error) = self.folder.set_served(&served) {
             worker.retire();
@@ -234,7 +264,9 @@ impl Proxy {
             return Err(error).context("cannot write to its folder");
         }
         tracing::info!(port = %self.port.uuid(), version = %wanted.proxy.version, pid = worker.pid, "serving");
-        if let (Some(last), Some(before)) = (self.current.replace(worker), self.served.replace(served)) {
+        if let (Some(last), Some(before)) =
+            (self.current.replace(worker), self.served.replace(served))
+        {
             // It still serves one request on each idle connection, and none of those may go to a member that is gone.
             for line in config::withdrawals(&before.config.proxy, &wanted.proxy) {
                 if last.ask(&line).await.is_err() {
@@ -279,10 +311,13 @@ impl Proxy {
     }
 
     fn report(&self) {
-        let served = self.served.as_ref().filter(|_| self.current.is_some()).map(|it| &it.config.proxy);
-        let (failing, unchecked) = served.map(|it| self.verdicts.exceptions(it)).unwrap_or_default();
+        let served =
+            self.served.as_ref().filter(|_| self.current.is_some()).map(|it| &it.config.proxy);
+        let (failing, unchecked) =
+            served.map(|it| self.verdicts.exceptions(it)).unwrap_or_default();
         let (port, serves) = (self.port, served.map_or(Version::ZERO, |it| it.version));
-        let report = ProxyReport { port, serves, failure: self.failure.clone(), failing, unchecked };
+        let report =
+            ProxyReport { port, serves, failure: self.failure.clone(), failing, unchecked };
         self.board.send_if_modified(|all| all.insert(port, report.clone()) != Some(report));
     }
 

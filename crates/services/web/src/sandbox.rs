@@ -36,7 +36,12 @@ pub fn find_haproxy(path: &Path) -> anyhow::Result<PathBuf> {
 }
 
 /// The calling thread is left in the jail, so it must end afterwards.
-pub fn spawn(mut command: Command, jail: &Path, user: u32, limits: Limits) -> anyhow::Result<Child> {
+pub fn spawn(
+    mut command: Command,
+    jail: &Path,
+    user: u32,
+    limits: Limits,
+) -> anyhow::Result<Child> {
     enter(jail).context("cannot make its jail, which needs CAP_SYS_ADMIN and CAP_SYS_CHROOT")?;
     pin(user, limits)?;
     // Ambient capabilities would outlast the change of user.

@@ -21,7 +21,7 @@ use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, Interest, unix::AsyncFd},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{UnixStream, unix::pipe},
     time::timeout,
 };
@@ -39,8 +39,8 @@ pub struct Worker {
     /// Higher for each later process of a proxy.
     pub generation: u64,
     pub pid: i32,
-    /// A number could pass to another process.
-    handle: AsyncFd<OwnedFd>,
+    /// Its pidfd, since a number could pass to another process. Like a pipe, that becomes readable at the end.
+    handle: pipe::Receiver,
     jail: PathBuf,
 }
 
@@ -59,7 +59,12 @@ impl Worker {
         fs::set_permissions(&socket, Permissions::from_mode(0o666))?;
         let (complaints, stderr) = io::pipe()?;
         let mut command = Command::new(&shared.haproxy);
-        command.args(["-L", &generation.to_string(), "-f", &format!("/{CONFIG}/{}", config::MAIN_FILE)]);
+        command.args([
+            "-L",
+            &generation.to_string(),
+            "-f",
+            &format!("/{CONFIG}/{}", config::MAIN_FILE),
+        ]);
         command.args(["-m", &shared.limits.proxy_memory_mib.to_string()]);
         if let Some(last) = last {
             command.args(["-x", &format!("/{last}.sock")]);
@@ -101,7 +106,7 @@ impl Worker {
 
     fn open(pid: Pid, generation: u64, jail: PathBuf) -> io::Result<Self> {
         let handle = pidfd_open(pid, PidfdFlags::empty())?;
-        let handle = AsyncFd::with_interest(handle, Interest::READABLE)?;
+        let handle = pipe::Receiver::from_owned_fd_unchecked(handle)?;
         Ok(Self { generation, pid: pid.as_raw_pid(), handle, jail })
     }
 
@@ -140,7 +145,10 @@ impl Worker {
     pub async fn end(&self) {
         _ = self.handle.readable().await;
         // One that was adopted is another's child.
-        _ = waitid(WaitId::PidFd(self.handle.as_fd()), WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
+        _ = waitid(
+            WaitId::PidFd(self.handle.as_fd()),
+            WaitIdOptions::EXITED | WaitIdOptions::NOHANG,
+        );
         _ = fs::remove_file(self.jail.join(format!("{}.sock", self.generation)));
     }
 

@@ -38,6 +38,8 @@ pub enum Service {
     Host,
     /// Metadata and DNS for a hypervisor's guests
     Proxy,
+    /// The proxies of web load balancers, on a host that takes them
+    Web,
     /// A gateway's agent
     Gateway,
     /// A gateway's routes, for a BGP daemon
@@ -66,6 +68,8 @@ pub struct Plan {
     pub watchdog: Option<PathBuf>,
     /// The file of a host's meters, and the folder that gets a copy when the agent has ended.
     pub meters: Option<(PathBuf, PathBuf)>,
+    /// What the role starts goes on without it, and is not waited for.
+    pub leaves_children: bool,
 }
 
 impl Plan {
@@ -177,6 +181,13 @@ impl Draft {
                 // To make its network namespace. It gives both up before it reads anything.
                 self.plan.capabilities = Some(CapabilitySet::SYS_ADMIN | CapabilitySet::NET_ADMIN);
                 self.path("--agent-socket", proxy_socket);
+            }
+            Service::Web => {
+                self.serves_as(Role::Host, ports::WEB)?;
+                self.plan.capabilities = Some(meshgate_web::CAPABILITIES);
+                self.plan.leaves_children = true;
+                self.path("--agent-socket", proxy_socket);
+                self.folder("--runtime-dir", runtime, 0o700);
             }
             Service::Announce => {
                 self.plan.credentials = config.join(Role::Gateway.credentials());

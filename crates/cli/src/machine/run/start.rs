@@ -50,7 +50,7 @@ pub fn start(plan: Plan) -> Result<Running> {
         UnixDatagram::bind(path).with_context(|| format!("cannot make {}", path.display()))
     });
     let watchdog = watchdog.transpose()?;
-    process::set_child_subreaper(Some(process::getpid()))?;
+    process::set_child_subreaper((!plan.leaves_children).then(process::getpid))?;
     let child = meshgate_sys::die_with_parent(&mut command).spawn();
     let child = child.with_context(|| format!("cannot run {}", plan.program.display()))?;
     keep_only(CapabilitySet::empty())?;

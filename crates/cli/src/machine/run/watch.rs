@@ -39,7 +39,7 @@ impl Running {
         self.watchdog.iter().try_for_each(|it| it.set_nonblocking(true))?;
         notify("READY=1");
         let (mut end, mut is_stopping, mut silent_rounds) = (None, false, 0);
-        while self.reap(&mut end)? {
+        while self.reap(&mut end)? && !(self.plan.leaves_children && end.is_some()) {
             let signal = tokio::select! {
                 _ = child.recv() => None,
                 _ = terminate.recv() => Some(Signal::TERM),

@@ -21,7 +21,11 @@ const SERVER_NUMBERS: u64 = (1 << 20) - 1;
 
 impl Draft<'_> {
     pub(super) fn backend(&mut self, frontend: &Frontend, pool: &Backend) {
-        self.line(format_args!("backend {}\n  mode {}", backend_name(frontend, pool.pool), mode(frontend)));
+        self.line(format_args!(
+            "backend {}\n  mode {}",
+            backend_name(frontend, pool.pool),
+            mode(frontend)
+        ));
         self.line(format_args!("  timeout connect {}", timeout(frontend.timeouts.member_connect)));
         self.line(format_args!("  timeout server {}", timeout(frontend.timeouts.member_data)));
         let balance = match (&pool.persistence, pool.algorithm) {
@@ -49,16 +53,21 @@ impl Draft<'_> {
 
         let mut numbers = BTreeSet::new();
         for server in &pool.servers {
-            let (name, via) = (server_name(server.member), endpoint(server.via.ip(), server.via.port()));
-            let mut candidates = (0..).map(|step| 1 + server.member.0.wrapping_add(step) % SERVER_NUMBERS);
+            let (name, via) =
+                (server_name(server.member), endpoint(server.via.ip(), server.via.port()));
+            let mut candidates =
+                (0..).map(|step| 1 + server.member.0.wrapping_add(step) % SERVER_NUMBERS);
             let number = candidates.find(|&it| numbers.insert(it)).unwrap_or_default();
             let options = [
                 server.is_backup.then(|| " backup".into()),
                 cookie.as_ref().map(|_| format!(" cookie {name}")),
                 check.and(server.check_port).map(|it| format!(" port {it}")),
             ];
-            let (weight, options) = (server.weight.min(256), String::from_iter(options.into_iter().flatten()));
-            self.line(format_args!("  server {name} {via} id {number} weight {weight}{options}{shared}"));
+            let (weight, options) =
+                (server.weight.min(256), String::from_iter(options.into_iter().flatten()));
+            self.line(format_args!(
+                "  server {name} {via} id {number} weight {weight}{options}{shared}"
+            ));
         }
     }
 
@@ -67,7 +76,8 @@ impl Draft<'_> {
         let milliseconds = |seconds: u32| timeout(1_000 * u64::from(seconds.max(1)));
         self.line(format_args!("  timeout check {}", milliseconds(check.timeout_s)));
         check.http.iter().for_each(|it| self.http_check(pool, it));
-        let (inter, rise, fall) = (milliseconds(check.delay_s), check.rise.max(1), check.fall.max(1));
+        let (inter, rise, fall) =
+            (milliseconds(check.delay_s), check.rise.max(1), check.fall.max(1));
         let mut options = format!(" check inter {inter} rise {rise} fall {fall}");
         match (&pool.tls, check.is_tls) {
             (Some(tls), true) if !tls.alpn.is_empty() => {
@@ -82,7 +92,11 @@ impl Draft<'_> {
         options + if pool.preamble.is_some() { " check-send-proxy" } else { "" }
     }
 
-    fn http_check(&mut self, pool: &Backend, HttpCheck { method, path, host, statuses }: &HttpCheck) {
+    fn http_check(
+        &mut self,
+        pool: &Backend,
+        HttpCheck { method, path, host, statuses }: &HttpCheck,
+    ) {
         let method = text::token(method).unwrap_or_else(|| "GET".into());
         let send = format!("  http-check send meth {method} uri {}", text::url(path));
         self.line("  option httpchk");
@@ -94,10 +108,14 @@ impl Draft<'_> {
                     IpAddr::V4(address) => format!("{} {address}\n", server_name(it.member)),
                     IpAddr::V6(address) => format!("{} [{address}]\n", server_name(it.member)),
                 };
-                let hosts = self.file(&format!("p{}.hosts", pool.pool.0), pool.servers.iter().map(line).collect());
+                let hosts = self.file(
+                    &format!("p{}.hosts", pool.pool.0),
+                    pool.servers.iter().map(line).collect(),
+                );
                 self.line(format_args!("{send} ver HTTP/1.1 hdr Host %[srv_name,map({hosts})]"));
             }
-            Some(host) => self.line(format_args!("{send} ver HTTP/1.1 hdr Host {}", text::url_as_format(host))),
+            Some(host) => self
+                .line(format_args!("{send} ver HTTP/1.1 hdr Host {}", text::url_as_format(host))),
         }
         let statuses = Vec::from_iter(statuses.iter().map(|(low, high)| format!("{low}-{high}")));
         if !statuses.is_empty() {

@@ -15,7 +15,9 @@ impl Draft<'_> {
         for &address in &self.port.addresses {
             for vip in self.port.proxy.vips.iter().filter(|it| it.is_ipv4() == address.is_ipv4()) {
                 let family = family(address);
-                self.line(format_args!("  tcp-request connection set-dst {family}({vip}) if {{ dst {address} }}"));
+                self.line(format_args!(
+                    "  tcp-request connection set-dst {family}({vip}) if {{ dst {address} }}"
+                ));
             }
         }
         if frontend.is_http {
@@ -23,7 +25,9 @@ impl Draft<'_> {
             frontend.tls.iter().flat_map(|it| it.hsts).for_each(|it| self.hsts(it));
             self.policies(frontend);
         }
-        if let Some(pool) = pools_of(&self.port.proxy, frontend).find(|it| Some(it.pool) == frontend.default_pool) {
+        if let Some(pool) =
+            pools_of(&self.port.proxy, frontend).find(|it| Some(it.pool) == frontend.default_pool)
+        {
             self.line(format_args!("  default_backend {}", backend_name(frontend, pool.pool)));
         }
     }
@@ -38,12 +42,12 @@ impl Draft<'_> {
             Header::ForwardedProto => "http",
             Header::ClientVerify => "%[ssl_c_verify]",
             Header::ClientHasCert => "%[ssl_c_used]",
-            Header::ClientDn => "%{+Q}[ssl_c_s_dn]",
-            Header::ClientCn => "%{+Q}[ssl_c_s_dn(cn)]",
-            Header::Issuer => "%{+Q}[ssl_c_i_dn]",
-            Header::ClientSha1 => "%{+Q}[ssl_c_sha1,hex]",
-            Header::ClientNotBefore => "%{+Q}[ssl_c_notbefore]",
-            Header::ClientNotAfter => "%{+Q}[ssl_c_notafter]",
+            Header::ClientDn => "%[ssl_c_s_dn]",
+            Header::ClientCn => "%[ssl_c_s_dn(cn)]",
+            Header::Issuer => "%[ssl_c_i_dn]",
+            Header::ClientSha1 => "%[ssl_c_sha1,hex]",
+            Header::ClientNotBefore => "%[ssl_c_notbefore]",
+            Header::ClientNotAfter => "%[ssl_c_notafter]",
         };
         self.line(format_args!("  http-request set-header {} {value}", header.word()));
     }

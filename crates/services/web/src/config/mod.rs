@@ -28,11 +28,7 @@ const STATE_FILE: &str = "states";
 const COMMANDS_IN_A_LINE: usize = 100;
 
 /// What the files depend on besides the tenant's config.
-pub struct Setting<'a> {
-    /// The folder that has `config` and `secrets`, as HAProxy sees it. It is empty in a jail.
-    pub root: &'a str,
-    /// Where HAProxy takes commands.
-    pub commands: &'a str,
+pub struct Setting {
     /// How many it has.
     pub threads: u8,
     /// Whether it runs the monitors.
@@ -44,7 +40,7 @@ pub struct Setting<'a> {
 /// The files as they are being written.
 struct Draft<'a> {
     port: &'a ProxyPort,
-    setting: &'a Setting<'a>,
+    setting: &'a Setting,
     main: String,
     others: BTreeMap<String, String>,
 }
@@ -69,16 +65,16 @@ impl Draft<'_> {
     /// Adds a file, and returns its path.
     fn file(&mut self, name: &str, text: String) -> String {
         self.others.insert(name.into(), text);
-        format!("{}/{CONFIG}/{name}", self.setting.root)
+        format!("/{CONFIG}/{name}")
     }
 
     fn global(&mut self) {
-        let Setting { commands, threads, states, .. } = self.setting;
+        let Setting { threads, states, .. } = self.setting;
         let states = self.file(STATE_FILE, states.clone().unwrap_or_else(|| "1\n".into()));
         self.line(format_args!(
             "global
   nbthread {threads}
-  stats socket {commands} level admin expose-fd listeners
+  stats socket fd@0 level admin expose-fd listeners
   server-state-file {states}
   max-spread-checks 1s
   ssl-load-extra-files none
@@ -107,7 +103,10 @@ backend nowhere
 }
 
 /// Those that a frontend can send to.
-fn pools_of<'a>(proxy: &'a Proxy, frontend: &Frontend) -> impl Iterator<Item = &'a Backend> + use<'a> {
+fn pools_of<'a>(
+    proxy: &'a Proxy,
+    frontend: &Frontend,
+) -> impl Iterator<Item = &'a Backend> + use<'a> {
     let of_policies = frontend.policies.iter().filter_map(|it| match it.action {
         Action::Pool(pool) => Some(pool),
         _ => None,
@@ -136,10 +135,13 @@ pub fn withdrawals(old: &Proxy, new: &Proxy) -> Vec<String> {
     let mut commands = Vec::new();
     for frontend in &old.frontends {
         for pool in pools_of(old, frontend) {
-            let (stay, go): (Vec<_>, Vec<_>) = pool.servers.iter().partition(|it| kept.contains(&it.via));
+            let (stay, go): (Vec<_>, Vec<_>) =
+                pool.servers.iter().partition(|it| kept.contains(&it.via));
             let backend = backend_name(frontend, pool.pool);
             let go = go.into_iter().filter(|_| !stay.is_empty());
-            commands.extend(go.map(|it| format!("disable server {backend}/{}", server_name(it.member))));
+            commands.extend(
+                go.map(|it| format!("disable server {backend}/{}", server_name(it.member))),
+            );
         }
     }
     commands.chunks(COMMANDS_IN_A_LINE).map(|it| it.join(";")).collect()

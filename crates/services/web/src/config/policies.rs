@@ -37,7 +37,10 @@ impl Draft<'_> {
                     format!("redirect prefix {} code {}", text::url_as_format(url), code(status))
                 }
             };
-            self.line(format_args!("  http-request {action} if{}", if all.is_empty() { " FALSE" } else { &all }));
+            self.line(format_args!(
+                "  http-request {action} if{}",
+                if all.is_empty() { " FALSE" } else { &all }
+            ));
             if matches!(policy.action, Action::Pool(_)) {
                 self.line("  http-request allow if { var(txn.pool) -m found }");
             }
@@ -59,10 +62,16 @@ impl Draft<'_> {
                 return self.line(format_args!("  acl {name} ssl_c_verify -m int eq {code}"));
             }
             // With its port and without.
-            Subject::HostName => vec!["req.fhdr(host) -i".into(), "req.fhdr(host),regsub(:[0-9]++$,) -i".into()],
+            Subject::HostName => {
+                vec!["req.fhdr(host) -i".into(), "req.fhdr(host),regsub(:[0-9]++$,) -i".into()]
+            }
             Subject::Path => vec!["path".into()],
             // With its dot and without.
-            Subject::FileType => ["", "."].map(|dot| format!("path,field(-1,/),regsub(^[^.]*+\\\\.?,.),field(-1,.),regsub(^,{dot})")).into(),
+            Subject::FileType => ["", "."]
+                .map(|dot| {
+                    format!("path,field(-1,/),regsub(^[^.]*+[.]?,.),field(-1,.),regsub(^,{dot})")
+                })
+                .into(),
             // Whole, and split at its commas.
             Subject::Header => keyed(&["req.fhdr", "req.hdr"]),
             Subject::Cookie => keyed(&["req.cook"]),

@@ -13,7 +13,9 @@ pub fn word(text: &str) -> String {
     let mut word = String::new();
     for byte in text.bytes().chain(text.is_empty().then_some(0)) {
         match byte {
-            b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'/' | b'.' | b'_' | b'-' => word.push(byte.into()),
+            b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'/' | b'.' | b'_' | b'-' => {
+                word.push(byte.into())
+            }
             0 => word.push_str("\\xff"),
             _ => _ = write!(word, "\\x{byte:02x}"),
         }

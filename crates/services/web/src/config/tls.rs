@@ -8,7 +8,7 @@ use crate::folder::SECRETS;
 
 impl Draft<'_> {
     pub(super) fn termination(&mut self, name: &str, end: &Termination) -> String {
-        let list = end.tls.identities.iter().map(|&it| self.secret(it) + "\n").collect();
+        let list = end.tls.identities.iter().map(|&it| secret(it) + "\n").collect();
         let list = self.file(&format!("{name}.certificates"), list);
         let verify = match (end.tls.authorities, end.requires_certificate) {
             (_, true) => "required",
@@ -19,16 +19,25 @@ impl Draft<'_> {
     }
 
     pub(super) fn tls_to_members(&self, tls: &Tls) -> String {
-        let own = tls.identities.first().map(|&it| format!(" crt {}", self.secret(it)));
+        let own = tls.identities.first().map(|&it| format!(" crt {}", secret(it)));
         let verify = if tls.authorities.is_some() { "required" } else { "none" };
         // As in Octavia, a member is asked for the name that the client asked for.
-        format!(" ssl sni ssl_fc_sni verify {verify}{}{}", own.unwrap_or_default(), self.either_end(tls))
+        format!(
+            " ssl sni ssl_fc_sni verify {verify}{}{}",
+            own.unwrap_or_default(),
+            self.either_end(tls)
+        )
     }
 
     fn either_end(&self, tls: &Tls) -> String {
-        let is_name = |it: &&String| it.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
-        let (suites, mut ciphers): (Vec<_>, Vec<_>) =
-            tls.ciphers.iter().filter(is_name).map(String::as_str).partition(|it| it.starts_with("TLS_"));
+        let is_name =
+            |it: &&String| it.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+        let (suites, mut ciphers): (Vec<_>, Vec<_>) = tls
+            .ciphers
+            .iter()
+            .filter(is_name)
+            .map(String::as_str)
+            .partition(|it| it.starts_with("TLS_"));
         // OpenSSL 3 speaks nothing older otherwise.
         if tls.versions.iter().any(|it| *it < TlsVersion::Tls12) {
             ciphers.extend(ciphers.is_empty().then_some("DEFAULT"));
@@ -36,20 +45,23 @@ impl Draft<'_> {
         }
         let list = |all: Vec<&str>, gap| (!all.is_empty()).then(|| text::word(&all.join(gap)));
         let options = [
-            ("ca-file", tls.authorities.map(|it| self.secret(it))),
-            ("crl-file", tls.revocations.map(|it| self.secret(it))),
+            ("ca-file", tls.authorities.map(secret)),
+            ("crl-file", tls.revocations.map(secret)),
             ("ciphers", list(ciphers, ":")),
             ("ciphersuites", list(suites, ":")),
             ("ssl-min-ver", tls.versions.iter().min().map(version)),
             ("ssl-max-ver", tls.versions.iter().max().map(version)),
             ("alpn", list(tls.alpn.iter().map(|it| it.word()).collect(), ",")),
         ];
-        options.into_iter().filter_map(|(name, value)| Some(format!(" {name} {}", value?))).collect()
+        options
+            .into_iter()
+            .filter_map(|(name, value)| Some(format!(" {name} {}", value?)))
+            .collect()
     }
+}
 
-    fn secret(&self, secret: SecretRef) -> String {
-        format!("{}/{SECRETS}/{}", self.setting.root, secrets::name(secret))
-    }
+fn secret(secret: SecretRef) -> String {
+    format!("/{SECRETS}/{}", secrets::name(secret))
 }
 
 fn version(version: &TlsVersion) -> String {

@@ -1,0 +1,155 @@
+//! Edits, restarts and crashes, and what a proxy may do.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    thread,
+};
+
+use meshgate_model::proxy::*;
+use rustix::process::Signal;
+
+use crate::rig::*;
+
+#[test]
+fn edits_and_restarts_fail_no_request_and_each_version_holds_once_it_is_reported() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let (mut socket, mut idle) = (Client::websocket(), Client::new());
+    assert_eq!(source_of(&idle.get("/", "")), 11);
+    let (is_done, answers) = (AtomicBool::new(false), AtomicU32::new(0));
+    thread::scope(|scope| {
+        for keeps_alive in [false, true, true] {
+            let (is_done, answers) = (&is_done, &answers);
+            scope.spawn(move || {
+                let mut client = Client::new();
+                while !is_done.load(Relaxed) {
+                    let answer = client.get("/", "");
+                    assert!([11, 21].contains(&source_of(&answer)), "{answer}");
+                    answers.fetch_add(1, Relaxed);
+                    if !keeps_alive || answer.contains("connection: close") {
+                        client = Client::new();
+                    }
+                    thread::sleep(std::time::Duration::from_micros(200));
+                }
+            });
+        }
+        let edits = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            for round in 0..12 {
+                let pool = 2 - round % 2;
+                rig.frontend().default_pool = Some(meshgate_model::Id(pool));
+                if round % 4 == 1 {
+                    // In the middle of an edit.
+                    rig.edit();
+                    thread::sleep(std::time::Duration::from_millis(3 * round));
+                    rig.stop();
+                } else if round % 4 == 3 {
+                    rig.accept();
+                }
+                rig.serve();
+                (0..10).for_each(|_| assert_eq!(u64::from(who("/", "")), 10 * pool + 1));
+            }
+        }));
+        is_done.store(true, Relaxed);
+        edits.unwrap();
+    });
+    assert!(answers.into_inner() > 0 && socket.echoes());
+    assert!(idle.get("/", "").contains("connection: close"));
+    drop((socket, idle));
+    wait("the old processes' end", || (rig.pids().len() == 1).then_some(()));
+}
+
+#[test]
+fn a_crashed_proxy_comes_back_without_its_agent_and_a_deleted_one_leaves_nothing() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let answers = |rig: &Rig| (source_of(&rig.curl(PROXY)) == 11).then_some(());
+    let crash = |rig: &Rig| {
+        let before = rig.pids();
+        rig.signal(Signal::KILL);
+        wait("its end", || rig.pids().iter().all(|it| !before.contains(it)).then_some(()));
+    };
+    crash(&rig);
+    wait("a new process", || answers(&rig));
+
+    // Its namespace and its device go too, when nothing holds them.
+    rig.stop();
+    crash(&rig);
+    rig.start();
+    rig.report("a new process", |it| it.serves == rig.port.proxy.version);
+    rig.wire();
+    wait("a new device", || answers(&rig));
+
+    let pids = rig.pids();
+    rig.end_all();
+    wait("the device's end", || (!rig.sh("ip link").contains("tap")).then_some(()));
+    assert!(!rig.jail().exists());
+    assert!(pids.iter().all(|it| !fs::exists(format!("/proc/{it}/root")).unwrap_or(false)));
+}
+
+#[test]
+fn a_version_that_cannot_be_served_is_reported_and_the_last_goes_on() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let good = rig.port.proxy.version;
+    rig.frontend().policies =
+        vec![policy(rule(Subject::Path, "", Comparison::Regex, "a{99999}"), Action::Reject)];
+    assert!(rig.try_serve().unwrap_err().contains("regex"));
+    assert_eq!(rig.report("a report", |_| true).serves, good);
+    rig.signal(Signal::KILL);
+    wait("the last version", || (source_of(&rig.curl(PROXY)) == 11).then_some(()));
+    rig.frontend().policies.clear();
+    rig.serve();
+    assert_eq!(rig.report("a report", |_| true).failure, None);
+}
+
+#[test]
+fn a_proxy_has_no_privilege_and_sees_only_its_jail_and_its_device() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.flags = vec!["--proxy-memory-mib=256".into(), "--proxy-threads=2".into()];
+    rig.serve();
+    assert_eq!(who("/", ""), 11);
+    let process = format!("/proc/{}", rig.pids()[0]);
+    let facts = rig.sh(&format!("cd {process}; cat status limits | tr -s '\t ' ' '; ls root | xargs; cut -d: -s -f1 net/dev | xargs"));
+    for wanted in [
+        "CapPrm: 0000000000000000",
+        "CapAmb: 0000000000000000",
+        "NoNewPrivs: 1",
+        "Groups: \n",
+        "Max address space 268435456 268435456",
+        "Max processes 0 0",
+        "Max core file size 0 0",
+    ] {
+        assert!(facts.contains(wanted), "{wanted} in {facts}");
+    }
+    let field = |name: &str| facts.lines().find_map(|it| it.strip_prefix(name)).unwrap();
+    assert!(field("Uid: ").split(' ').all(|it| it.parse::<u32>().unwrap() >= 1_900_000_000));
+    let cores = field("Cpus_allowed: ").chars().filter_map(|it| it.to_digit(16));
+    assert!(cores.map(u32::count_ones).sum::<u32>() <= 3);
+    assert!(
+        facts.contains("\n1.sock config dev lib") && facts.contains(" secrets usr\n"),
+        "{facts}"
+    );
+    assert!(facts.ends_with(" eth0\n") && !facts.contains("tap"), "{facts}");
+}
+
+#[test]
+fn the_processes_that_edits_leave_behind_share_one_limit_of_memory() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.flags = vec!["--proxy-memory-mib=128".into()];
+    // Each process then takes tens of MiB.
+    let one = rig.port.proxy.backends[1].servers[0].clone();
+    let many = (100..4_100).map(|it| Server { member: meshgate_model::Id(it), ..one.clone() });
+    rig.port.proxy.backends[1].servers = many.collect();
+    rig.frontend().policies = vec![policy(
+        rule(Subject::Path, "", Comparison::EqualTo, "/x"),
+        Action::Pool(meshgate_model::Id(2)),
+    )];
+    let mut sockets = Vec::new();
+    while sockets.first_mut().is_none_or(Client::echoes) {
+        assert!(sockets.len() < 40, "the first process is still there");
+        rig.serve();
+        sockets.push(Client::websocket());
+    }
+    assert!(sockets.len() > 2 && sockets.last_mut().unwrap().echoes());
+}

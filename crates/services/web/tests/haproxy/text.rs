@@ -1,0 +1,134 @@
+//! L7 policies, and a tenant's text in them.
+
+use meshgate_model::{HttpCheck, Id, proxy::*};
+
+use crate::rig::*;
+
+const ODD: [&str; 20] = [
+    "a b",
+    "-i",
+    "--",
+    "-f /config/haproxy.cfg",
+    "#x",
+    "\"",
+    "'",
+    "\\",
+    "\\x41",
+    "$HOME",
+    "\"${HOME}\"",
+    "%[src]",
+    "%",
+    "%%",
+    "{ x }",
+    "if TRUE",
+    "a,b)",
+    "or !",
+    "é☃",
+    ".*",
+];
+
+#[test]
+fn the_first_policy_that_matches_decides_whatever_its_action() {
+    use {Comparison::*, Subject::*};
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let (other, moved) =
+        (Action::Pool(Id(2)), |code| Action::RedirectTo(code, "https://b.example/".into()));
+    let both = vec![
+        rule(Cookie, "beta", EqualTo, "1"),
+        Condition { is_inverted: true, ..rule(Header, "X-Staff", Contains, "yes") },
+    ];
+    rig.frontend().policies = vec![
+        policy(rule(Path, "", StartsWith, "/admin/open"), other.clone()),
+        policy(rule(Path, "", StartsWith, "/admin"), Action::Reject),
+        policy(
+            rule(HostName, "", EqualTo, "Old.example"),
+            Action::RedirectPrefix(301, "https://new.example".into()),
+        ),
+        policy(rule(FileType, "", EqualTo, "jpg"), moved(303)),
+        policy(rule(FileType, "", Regex, r"^\.(png|gif)$"), moved(307)),
+        Policy { conditions: both, action: moved(308) },
+        policy(rule(Path, "", Regex, "v[0-9]+/|^/latest$"), other),
+        policy(rule(Header, "Accept", EqualTo, "b/b"), moved(302)),
+        policy(rule(Path, "", EndsWith, "/gone"), Action::Pool(Id(9))),
+    ];
+    rig.serve();
+    for (path, headers, wanted) in [
+        ("/", "", 11),
+        ("/admin/open", "Host: old.example\r\n", 21),
+        ("/admin/a.jpg", "", 403),
+        ("/", "Host: OLD.example:80\r\n", 301),
+        ("/", "Host: old.example.org\r\n", 11),
+        ("/a.b/c.d.jpg?x.y", "", 303),
+        ("/jpg", "", 11),
+        ("/a.jpg/b", "", 11),
+        ("/a.gif", "", 307),
+        ("/", "Cookie: a=2; beta=1\r\n", 308),
+        ("/", "Cookie: beta=1\r\nx-staff: oh yes\r\n", 11),
+        ("/api/v22/x", "", 21),
+        ("/latest", "", 21),
+        ("/x/latest", "", 11),
+        ("/", "Accept: a/a, b/b\r\n", 302),
+        ("/is/gone", "", 503),
+    ] {
+        assert_eq!(who(path, headers), wanted, "{path} {headers}");
+    }
+    let answer = Client::new().get("/cart?a=1", "Host: old.example\r\n");
+    assert!(answer.contains("location: https://new.example/cart?a=1\r\n"), "{answer}");
+}
+
+#[test]
+fn odd_text_means_only_itself() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let key = |number: usize| format!("X!#$%&'*+-.^_`|~{number}");
+    let comparisons =
+        [Comparison::EqualTo, Comparison::StartsWith, Comparison::EndsWith, Comparison::Contains];
+    for (number, text) in ODD.into_iter().enumerate() {
+        let condition = rule(Subject::Header, &key(number), comparisons[number % 4], text);
+        let redirect = if number % 2 == 0 { Action::RedirectTo } else { Action::RedirectPrefix };
+        rig.frontend().policies.push(policy(condition, redirect(302, format!("http://a/{text}"))));
+    }
+    // The API refuses these.
+    let line = "x\n  http-request deny\n";
+    for (key, value) in [(line, "x"), ("a) -m found #", "x"), ("", "x"), ("a", line), ("a", "x\0")]
+    {
+        for subject in [Subject::Header, Subject::Cookie, Subject::DnField] {
+            let action = Action::RedirectTo(1, line.into());
+            rig.frontend()
+                .policies
+                .push(policy(rule(subject, key, Comparison::EqualTo, value), action));
+        }
+    }
+    rig.pool().persistence = Some(Persistence::AppCookie(line.into()));
+    let http = HttpCheck {
+        method: line.into(),
+        path: line.into(),
+        host: Some(format!("%[{line}")),
+        statuses: vec![(200, 599)],
+    };
+    rig.pool().check =
+        Some(Check { http: Some(http), timeout_s: 60, delay_s: 60, ..Check::default() });
+    rig.serve();
+    rig.report("the check", |it| it.unchecked.is_empty());
+    assert_eq!(who("/", "a: x\r\nCookie: a=x\r\n"), 11);
+    for (number, text) in ODD.into_iter().enumerate() {
+        assert_eq!(who("/", &format!("{}: plain\r\n", key(number))), 11, "{text}");
+        let answer = Client::new().get("/p", &format!("{}: {text}\r\n", key(number)));
+        let url = text.replace(' ', "%20").replace("é☃", "%C3%A9%E2%98%83");
+        let wanted = format!("location: http://a/{url}{}\r\n", ["", "/p"][number % 2]);
+        assert!(answer.contains(&wanted), "{text}: {answer}");
+    }
+}
+
+#[test]
+fn a_regular_expression_that_would_run_away_refuses_the_request() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.frontend().policies =
+        vec![policy(rule(Subject::Path, "", Comparison::Regex, "^/(a+)+$|secret"), Action::Reject)];
+    rig.serve();
+    let long = "b".repeat(12_000);
+    assert_eq!(
+        [who("/aaa", ""), who(&format!("/{long}/secret"), ""), who(&format!("/{long}"), "")],
+        [403, 403, 11]
+    );
+    assert_eq!(who(&format!("/{}/secret", "a".repeat(22)), ""), 400);
+}

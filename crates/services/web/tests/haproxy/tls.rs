@@ -1,0 +1,136 @@
+//! TLS from clients, and to members.
+
+use std::{fs, net::TcpStream, process::Command};
+
+use meshgate_model::{HttpCheck, Id, proxy::*};
+use meshgate_wire::proxy::secrets;
+
+use crate::rig::*;
+
+/// An authority, and what it has signed. It has revoked `thief`.
+const CERTIFICATES: &str = "
+    new='openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes'
+    $new -subj /CN=ca -keyout ca.key -out ca.pem
+    $new -subj /CN=other -keyout other.key -out other.pem
+    for name in a.example b.example ann thief; do
+        $new -subj /O=Shop/CN=$name -addext subjectAltName=DNS:$name -CA ca.pem -CAkey ca.key -keyout key -out $name
+        cat key >> $name
+    done
+    printf '[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=sha256\ndefault_crl_days=9\n' > ca.cnf; touch index
+    for what in '-revoke thief' '-gencrl -out crl'; do openssl ca -config ca.cnf -cert ca.pem -keyfile ca.key $what; done";
+
+/// Puts it where the supervisor keeps what an API server has given.
+fn secret(rig: &Rig, file: &str, content: Content) -> SecretRef {
+    let id = meshgate_model::ObjectRef { id: Id(file.bytes().map(u64::from).sum()), ..PORT }.uuid();
+    let (secret, folder) = (SecretRef { id, content }, rig.jail().join("secrets"));
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.join(secrets::name(secret)), fs::read(rig.dir.path().join(file)).unwrap())
+        .unwrap();
+    secret
+}
+
+fn tls(rig: &Rig, names: &[&str]) -> Tls {
+    let identities = names.iter().map(|it| secret(rig, it, Content::Identity)).collect();
+    let (versions, alpn) =
+        (vec![TlsVersion::Tls12, TlsVersion::Tls13], vec![Alpn::Http2, Alpn::Http11]);
+    Tls { identities, versions, alpn, ..Tls::default() }
+}
+
+fn browse(rig: &Rig, host: &str, flags: &str) -> String {
+    rig.curl(&format!("--cacert ca.pem --resolve {host}:80:{PROXY} {flags} https://{host}:80/"))
+}
+
+#[test]
+fn a_listener_ends_tls_as_it_is_told_and_checks_clients() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    let hsts = Some(Hsts { max_age: 9, include_subdomains: true, preload: false });
+    let mut end = Termination {
+        tls: tls(&rig, &["a.example", "b.example"]),
+        requires_certificate: false,
+        hsts,
+    };
+    end.tls.authorities = Some(secret(&rig, "ca.pem", Content::Authorities));
+    end.tls.revocations = Some(secret(&rig, "crl", Content::Revocations));
+    end.tls.ciphers = vec!["ECDHE-ECDSA-AES128-GCM-SHA256".into(), "TLS_AES_128_GCM_SHA256".into()];
+    (rig.frontend().tls, rig.frontend().headers) = (Some(end), Header::ALL.to_vec());
+    let conditions = vec![
+        rule(Subject::HasCertificate, "", Comparison::EqualTo, "True"),
+        rule(Subject::VerifyResult, "", Comparison::EqualTo, "0"),
+        rule(Subject::DnField, "CN", Comparison::Regex, "^an+$"),
+    ];
+    rig.frontend().policies = vec![Policy { conditions, action: Action::Pool(Id(2)) }];
+    rig.serve();
+    for host in ["a.example", "b.example"] {
+        let answer = browse(&rig, host, "-H 'X-SSL-Client-CN: \"ann\"'");
+        assert!(answer.starts_with("http/2 200") && answer.contains("member 11"), "{answer}");
+        assert!(
+            answer.contains("max-age=9; includesubdomains\r") && !answer.contains("ann"),
+            "{answer}"
+        );
+    }
+    let answer = browse(&rig, "a.example", "--cert ann");
+    assert!(
+        answer.contains("member 21") && answer.contains("x-ssl-client-dn: /o=shop/cn=ann\r"),
+        "{answer}"
+    );
+    let works = |rig: &Rig, flags| browse(rig, "a.example", flags).contains("member");
+    assert!(!works(&rig, "--cert thief") && !works(&rig, "--cert other.pem --key other.key"));
+    assert!(
+        works(&rig, "--tls-max 1.2")
+            && !works(&rig, "--tls-max 1.2 --ciphers ECDHE-ECDSA-AES256-GCM-SHA384")
+    );
+
+    let end = rig.frontend().tls.as_mut().unwrap();
+    (end.requires_certificate, end.tls.versions) = (true, vec![TlsVersion::Tls13]);
+    end.tls.identities.pop();
+    rig.serve();
+    assert!(
+        works(&rig, "--cert ann") && !works(&rig, "") && !works(&rig, "--cert ann --tls-max 1.2")
+    );
+    assert_eq!(fs::read_dir(rig.jail().join("secrets")).unwrap().count(), 3);
+
+    let end = rig.frontend().tls.as_mut().unwrap();
+    (end.tls.versions, end.tls.ciphers) = (TlsVersion::ALL.to_vec(), Vec::new());
+    rig.serve();
+    assert!(works(&rig, "--cert ann --tls-max 1.0 --ciphers DEFAULT@SECLEVEL=0 --http1.1"));
+}
+
+#[test]
+fn a_pool_speaks_tls_to_members_and_checks_them() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    let mut command = Command::new("openssl");
+    command.args(
+        "s_server -quiet -www -accept 8443 -cert a.example -CAfile ca.pem -Verify 1".split(' '),
+    );
+    let mut member = meshgate_sys::die_with_parent(command.current_dir(&rig.dir)).spawn().unwrap();
+    wait("the member", || TcpStream::connect(("127.0.0.1", 8443)).ok());
+    rig.pool().servers[0].via.set_port(8443);
+    let authorities = Some(secret(&rig, "ca.pem", Content::Authorities));
+    rig.pool().tls = Some(Tls { authorities, ..tls(&rig, &["ann"]) });
+    let http = HttpCheck {
+        method: "GET".into(),
+        path: "/".into(),
+        host: Some("a".into()),
+        statuses: vec![(200, 200)],
+    };
+    rig.pool().check = Some(Check {
+        is_tls: true,
+        http: Some(http),
+        delay_s: 600,
+        timeout_s: 60,
+        rise: 1,
+        fall: 1,
+    });
+    rig.serve();
+    assert_eq!(rig.report("the check", |it| it.unchecked.is_empty()).failing, []);
+    assert!(rig.curl(PROXY).contains("subject: o=shop, cn=ann"));
+
+    let other = secret(&rig, "other.pem", Content::Authorities);
+    rig.pool().tls.as_mut().unwrap().authorities = Some(other);
+    rig.serve();
+    assert_eq!(who("/", ""), 503);
+    rig.report("a failed check", |it| it.failing == [Id(11)]);
+    member.kill().and_then(|()| member.wait()).unwrap();
+}
