@@ -102,7 +102,8 @@ fn a_pool_speaks_tls_to_members_and_checks_them() {
     rig.sh(CERTIFICATES);
     let mut command = Command::new("openssl");
     command.args(
-        "s_server -quiet -www -accept 8443 -cert a.example -CAfile ca.pem -Verify 1".split(' '),
+        "s_server -quiet -verify_quiet -www -accept 8443 -cert a.example -CAfile ca.pem -Verify 1"
+            .split(' '),
     );
     let mut member = meshgate_sys::die_with_parent(command.current_dir(&rig.dir)).spawn().unwrap();
     wait("the member", || TcpStream::connect(("127.0.0.1", 8443)).ok());
