@@ -1,7 +1,7 @@
-//! A host that hears no relay and no gateway stops delivering between different projects.
+//! A host that hears no relay stops delivering between different projects, unless a gateway hears none either.
 //!
-//! Nobody can carry its stream, so an address that it holds may have gone to another project. An outage of the
-//! control plane looks different, since gateways still answer. Only such packets drive the probes: there is no timer.
+//! An address that it holds may have gone to another project. In an outage of the control plane none can, and the
+//! gateways' answers show that. Only such packets drive the probes: there is no timer.
 
 use meshgate_model::ObjectRef;
 use meshgate_wire::tunnel::Header;
@@ -32,12 +32,12 @@ pub struct Contact {
 }
 
 impl Contact {
-    /// A relay or a gateway has spoken. Returns whether packets may have waited for that.
+    /// A relay spoke at `at`, or a gateway was without one then. Returns whether packets may have waited for that.
     #[inline]
-    pub fn hear(&mut self, now: Time) -> bool {
+    pub fn hear(&mut self, at: Time, now: Time) -> bool {
         let was_cut_off = self.is_silent_for(CUT_OFF, now);
-        self.heard_at = Some(now);
-        was_cut_off
+        self.heard_at = self.heard_at.max(Some(at));
+        was_cut_off && !self.is_silent_for(CUT_OFF, now)
     }
 
     /// Whether [`check`](Self::check) may have a say.

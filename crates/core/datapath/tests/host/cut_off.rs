@@ -1,4 +1,6 @@
-//! A host that hears no relay and no gateway delivers nothing between different projects.
+//! A host that hears no relay delivers nothing between different projects, unless a gateway hears none either.
+
+use std::time::Duration;
 
 use meshgate_datapath::DropReason;
 use meshgate_model::ObjectRef;
@@ -53,5 +55,27 @@ fn a_gateways_answer_keeps_projects_connected_without_any_relay() {
         assert_eq!(arrivals(&mut world, vms), [true; 3], "{pause}");
     }
     world.restart(0, Disk::Kept);
+    assert_eq!(arrivals(&mut world, vms), [true; 3]);
+}
+
+#[test]
+fn a_host_that_hears_only_gateways_which_have_a_relay_keeps_projects_apart_until_they_lose_it() {
+    let (mut world, vms) = site();
+    let wait_beside_fresh_gateways = |world: &mut World, millis| {
+        for _ in 0..millis / 100 {
+            world.wait(100);
+            let now = world.now;
+            world.gateways.iter_mut().for_each(|it| it.gateway.heard_relay(Duration::ZERO, now));
+        }
+    };
+    // An outage ends. The host gets as long to find a relay as if its own had just fallen silent.
+    world.wait(60_000);
+    wait_beside_fresh_gateways(&mut world, 2_800);
+    assert_eq!(arrivals(&mut world, vms), [true; 3]);
+    wait_beside_fresh_gateways(&mut world, 400);
+    assert_eq!(arrivals(&mut world, vms), [true, false, false]);
+    world.restart(0, Disk::Kept);
+    assert_eq!(arrivals(&mut world, vms), [true, false, false]);
+    world.wait(2_000);
     assert_eq!(arrivals(&mut world, vms), [true; 3]);
 }

@@ -1,18 +1,20 @@
 //! Decides when a host asks a peer to carry its stream to a relay, and when it looks for the direct way again.
 //!
-//! A host needs a *carrier* if no relay speaks to it, or if its relay has lost the store and a peer has a version
-//! that this relay does not send. So an outage of the store alone makes nobody dial.
+//! A host needs a *carrier* if no relay speaks to it, or only one that has lost the store. It cannot tell that from an
+//! outage of the store. But then no peer has a fresh relay, so each hangs up, and the relays are spared the handshakes.
 
 use std::time::Duration;
 
-use meshgate_model::{Revision, TenantId, Version};
+use meshgate_model::Revision;
 use meshgate_wire::stream::RelayProbe;
 
-use super::Follower;
-use crate::timing::{Now, is_stale};
+use crate::timing::{Now, PROBE_WAIT, is_stale};
 
 /// A host that has heard no relay for this long dials peers. It has tried its standby streams by then.
 pub const CARRY_AFTER: Duration = Duration::from_millis(1_500);
+
+/// A host on a stale relay that has found a fresh one gets this long to move there by itself.
+const MOVE_TIME: Duration = Duration::from_millis(600);
 
 /// The first and the longest pause between two carriers. It doubles.
 const CARRIER_PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
@@ -35,13 +37,26 @@ pub struct Detour {
     /// When a relay last spoke to it, or showed that it is only busy.
     heard_at: Now,
     is_carried: bool,
-    /// Its relay last said that it is out of touch with the store.
-    is_stale: bool,
-    /// A version that a peer has, and this host lacks.
-    lacks: Option<(TenantId, Version)>,
-    dialled_at: Now,
-    carriers_dialled: usize,
-    relays_dialled: usize,
+    own_relay: OwnRelay,
+    carriers: Attempts,
+    relays: Attempts,
+}
+
+/// What its relay last said about the store.
+#[derive(Clone, Copy, Debug, Default)]
+enum OwnRelay {
+    #[default]
+    Fresh,
+    /// It has been out of touch since then.
+    Stale(Now),
+    /// The same, and another relay first answered then that it is not.
+    Bettered(Now),
+}
+
+#[derive(Debug, Default)]
+struct Attempts {
+    count: usize,
+    last_at: Now,
 }
 
 impl Detour {
@@ -51,12 +66,11 @@ impl Detour {
     }
 
     /// The follower has taken a batch.
-    pub fn served(&mut self, stale_ms: u32, follower: &Follower) {
-        self.is_stale = is_stale(stale_ms);
-        let held = |tenant| follower.held().get(&tenant);
-        self.lacks.take_if(|(tenant, version)| held(*tenant).is_none_or(|it| it >= version));
-        if !self.needs_fresher() {
-            self.carriers_dialled = 0;
+    pub fn served(&mut self, stale_ms: u32, now: Now) {
+        if !is_stale(stale_ms) {
+            (self.own_relay, self.carriers.count) = (OwnRelay::Fresh, 0);
+        } else if let OwnRelay::Fresh = self.own_relay {
+            self.own_relay = OwnRelay::Stale(now);
         }
     }
 
@@ -65,27 +79,30 @@ impl Detour {
         if probe.is_starved || probe.has_line || probe.revision == Revision::ZERO {
             self.heard_at = now;
         }
+        if matches!(self.own_relay, OwnRelay::Stale(_)) && !is_stale(probe.stale_ms) {
+            self.own_relay = OwnRelay::Bettered(now);
+        }
     }
 
-    /// A peer's packet has shown this version.
-    pub fn wants(&mut self, tenant: TenantId, version: Version) {
-        self.lacks = Some((tenant, version));
-    }
-
-    fn needs_fresher(&self) -> bool {
-        self.is_stale && self.lacks.is_some()
+    /// Whether this agent's own stream is worth sharing with a peer.
+    pub fn has_fresh_relay(&self) -> bool {
+        matches!(self.own_relay, OwnRelay::Fresh)
     }
 
     fn carrier_at(&self) -> Now {
-        let doublings = self.carriers_dialled.min(8) as u32;
+        let doublings = self.carriers.count.min(8) as u32;
         let pause = (CARRIER_PAUSE.0 * 2u32.pow(doublings) / 2).min(CARRIER_PAUSE.1);
-        let from = if self.needs_fresher() { Now::ZERO } else { self.heard_at + CARRY_AFTER };
-        from.max(self.dialled_at + pause)
+        let from = match self.own_relay {
+            OwnRelay::Fresh => self.heard_at + CARRY_AFTER,
+            OwnRelay::Stale(since) => since + 2 * PROBE_WAIT,
+            OwnRelay::Bettered(since) => since + MOVE_TIME,
+        };
+        from.max(self.carriers.last_at + pause)
     }
 
     /// When [`poll`](Self::poll) next has something to do.
     pub fn deadline(&self) -> Now {
-        let back = self.is_carried.then_some(self.dialled_at + RETURN_PAUSE);
+        let back = self.is_carried.then_some(self.relays.last_at + RETURN_PAUSE);
         back.into_iter().fold(self.carrier_at(), Now::min)
     }
 
@@ -94,22 +111,21 @@ impl Detour {
         if now < self.deadline() {
             return None;
         }
-        let (dial, count): (fn(usize) -> Dial, _) = match self.carrier_at() <= now {
-            true => (Dial::Carrier, &mut self.carriers_dialled),
-            false => (Dial::Relay, &mut self.relays_dialled),
+        if !self.is_carried {
+            self.relays.last_at = now;
+        }
+        let (dial, attempts): (fn(usize) -> Dial, _) = match self.carrier_at() <= now {
+            true => (Dial::Carrier, &mut self.carriers),
+            false => (Dial::Relay, &mut self.relays),
         };
-        self.dialled_at = now;
-        Some(dial(std::mem::replace(count, *count + 1)))
+        *attempts = Attempts { count: attempts.count + 1, last_at: now };
+        Some(dial(attempts.count - 1))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meshgate_wire::stream::{Batch, Update, UpdateKind};
-
     use super::*;
-
-    const TENANT: TenantId = TenantId(7);
 
     /// What it dials in 5 s, and at which millisecond. `each_second` is what else happens.
     fn dials(mut each_second: impl FnMut(&mut Detour, Now)) -> Vec<(u64, Dial)> {
@@ -124,14 +140,6 @@ mod tests {
         (0..5_000).filter_map(step).collect()
     }
 
-    fn holding(version: u64) -> Follower {
-        let (kind, version) = (UpdateKind::Snapshot, Version(version));
-        let updates = vec![Update { tenant: TENANT, kind, version, entries: &[] }];
-        let mut follower = Follower::default();
-        follower.advance(&Batch { updates, ..Batch::default() });
-        follower
-    }
-
     #[test]
     fn a_host_that_hears_no_relay_dials_carriers_ever_more_slowly() {
         let times = [1_500, 1_550, 1_650, 1_850, 2_250, 3_050, 4_050];
@@ -140,16 +148,26 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_of_the_store_makes_only_a_host_dial_that_lacks_a_peers_version() {
-        for (stale_ms, wanted, is_dialling) in [(9_000, 5, false), (9_000, 6, true), (0, 6, false)]
+    fn a_host_on_a_stale_relay_dials_once_it_has_had_time_to_find_and_reach_another() {
+        for (own, other, first) in [(0, 0, None), (9_000, 9_000, Some(120)), (9_000, 0, Some(600))]
         {
             let dials = dials(|it, now| {
                 it.heard(false, now);
-                it.wants(TENANT, Version(wanted));
-                it.served(stale_ms, &holding(5));
+                it.served(own, now);
+                let revision = Revision(1);
+                it.reply(&RelayProbe { revision, stale_ms: other, ..RelayProbe::default() }, now);
             });
-            assert_eq!(!dials.is_empty(), is_dialling, "{stale_ms} {wanted}");
+            assert_eq!(dials.first().map(|it| it.0), first, "{own} {other}");
         }
+    }
+
+    #[test]
+    fn a_host_that_is_carried_to_a_stale_relay_still_tries_the_direct_way() {
+        let dials = dials(|it, now| {
+            it.heard(true, now);
+            it.served(9_000, now);
+        });
+        assert!(dials.contains(&(4_000, Dial::Relay(1))), "{dials:?}");
     }
 
     #[test]

@@ -24,7 +24,7 @@ use meshgate_schema::Schema;
 pub use moves::*;
 pub use nat_record::*;
 pub use shared_limits::*;
-pub use time::{Millis, Time};
+pub use time::{FreshFor, Millis, Time};
 
 use crate::tunnel::HEADER_BYTES;
 

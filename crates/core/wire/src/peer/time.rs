@@ -56,6 +56,22 @@ impl Millis {
     }
 }
 
+/// The payload of a gateway's answer to a host's probe: for how long its config has not been stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FreshFor(pub Millis);
+
+impl FreshFor {
+    /// It saturates at about a minute.
+    pub fn to_bytes(self) -> [u8; 2] {
+        u16::try_from(self.0.0).unwrap_or(u16::MAX).to_be_bytes()
+    }
+
+    /// An answer of release 0.4.0 is empty, and counts as a stale gateway's.
+    pub fn from_bytes(payload: &[u8]) -> Self {
+        Self(Millis(payload.first_chunk().map_or(0, |it| u16::from_be_bytes(*it).into())))
+    }
+}
+
 impl From<Duration> for Millis {
     fn from(span: Duration) -> Self {
         Self(span.as_secs().wrapping_mul(1_000).wrapping_add(span.subsec_millis().into()))

@@ -1,7 +1,7 @@
 //! Carries a peer's stream to this agent's relay. See journal/stale-hosts.md.
 //!
 //! The bytes are TLS between that peer and the relay. So a carrier can neither read nor forge config, and the
-//! relay decides whom it serves. A carrier without a relay hangs up.
+//! relay decides whom it serves. A carrier without a fresh relay hangs up.
 
 use std::{
     collections::BTreeMap,
@@ -67,7 +67,7 @@ impl Carrier {
         self.streams.len()
     }
 
-    /// Call it on each event. `relay` is where this agent's own stream leads, if that is being served.
+    /// Call it on each event. `relay` is where this agent's own stream leads, if a fresh relay serves that.
     pub fn serve(&mut self, number: usize, relay: Option<SocketAddr>) {
         if number == LISTENER {
             self.accept(relay);

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use meshgate_model::HostId;
 pub use meshgate_wire::peer::UplinkState;
-use meshgate_wire::peer::{HealthReport, Position, Reach};
+use meshgate_wire::peer::{FreshFor, HealthReport, Position, Reach};
 
 pub use self::stop::PlannedStop;
 use self::{panel::ReachExt, peering::Silence};
@@ -169,6 +169,8 @@ pub(super) struct Health {
     /// When a relay last spoke, and when its config was last known to be current.
     heard_at: Option<Duration>,
     pub current_at: Option<Duration>,
+    /// When its config last stopped being stale.
+    caught_up_at: Duration,
     /// A batch that is read before this may be of any age.
     backlog_ends: Duration,
     /// The last gateway that was found better, why, and until when that counts.
@@ -179,6 +181,9 @@ pub(super) struct Health {
 
 impl Health {
     pub fn heard_relay(&mut self, stale: Duration, now: Duration) {
+        if self.is_stale(now) {
+            self.caught_up_at = now;
+        }
         self.heard_at = Some(now);
         self.current_at = self.current_at.max(now.checked_sub(stale));
     }
@@ -207,6 +212,11 @@ impl Health {
     /// Whether changes may have happened that have been slow to reach it.
     pub fn is_stale(&self, now: Duration) -> bool {
         self.stale_at() <= now
+    }
+
+    pub fn fresh_for(&self, now: Duration) -> FreshFor {
+        let since = if self.is_stale(now) { now } else { self.caught_up_at };
+        FreshFor(now.saturating_sub(since).into())
     }
 
     pub fn stale_at(&self) -> Duration {

@@ -179,11 +179,11 @@ impl Gateway {
         &mut self,
         tenant: TenantId,
         host: HostRef,
-        payload: &[u8],
+        now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         let reply = Header { kind: Kind::ProbeReply, tenant, ..Header::default() };
-        self.send_sealed(host, reply, payload, sink)?;
+        self.send_sealed(host, reply, &self.health.fresh_for(now).to_bytes(), sink)?;
         self.stats.count(Counter::ProbesAnswered);
         Ok(())
     }
@@ -202,7 +202,7 @@ impl Gateway {
             return;
         }
         let Some(lag) = lag.filter(|_| !is_withdrawn && !self.slowness.others_have_room()) else {
-            return self.send_withdrawal(host, sink);
+            return self.send_withdrawal(host, now, sink);
         };
         let marks = Marks::Notice(Notice::Starved);
         let header = Header { kind: Kind::ProbeReply, marks, ..Header::default() };
@@ -213,11 +213,12 @@ impl Gateway {
     pub(in crate::gateway) fn send_withdrawal(
         &mut self,
         host: HostRef,
+        now: Duration,
         sink: &mut impl GatewaySink,
     ) {
         let marks = Marks::Notice(Notice::Withdrawn);
         let header = Header { kind: Kind::ProbeReply, marks, ..Header::default() };
-        let _ = self.send_sealed(host, header, &[], sink);
+        let _ = self.send_sealed(host, header, &self.health.fresh_for(now).to_bytes(), sink);
     }
 
     fn send_to_peer(

@@ -1,7 +1,10 @@
 //! Sorts an authentic tunnel packet by its kind.
 
 use meshgate_model::{HostRef, ObjectRef, TenantId};
-use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf};
+use meshgate_wire::{
+    peer::FreshFor,
+    tunnel::{HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf},
+};
 
 use super::Executor;
 use crate::{
@@ -18,10 +21,10 @@ use crate::{
 };
 
 impl Executor {
-    /// A relay or a gateway has spoken.
+    /// This host has missed nothing from before `at`, as far as a relay or a gateway knows.
     #[inline]
-    pub fn hear_contact(&mut self, now: Time) {
-        if self.contact.hear(now) {
+    pub fn hear_contact(&mut self, at: Time, now: Time) {
+        if self.contact.hear(at, now) {
             self.queues.retry_waiting_for(Wait::Config);
         }
     }
@@ -62,9 +65,6 @@ impl Executor {
             Err(reason) => return reason.into(),
         };
         tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
-        if self.config.fleet.gateways.contains_key(&header.sender) {
-            self.hear_contact(self.now);
-        }
         let is_fleets = header.tenant == TenantId::FLEET;
         if matches!(header.kind, Kind::Probe | Kind::ProbeReply)
             && self.config.fleet.gateways.contains_key(&header.sender)
@@ -78,9 +78,16 @@ impl Executor {
                 }
                 Verdict::Local(None)
             }
-            Kind::ProbeReply | Kind::Resync | Kind::Timestamp | Kind::Handshake => {
+            Kind::ProbeReply => {
+                let FreshFor(span) = FreshFor::from_bytes(&datagram[HEADER_BYTES..]);
+                if self.config.fleet.gateways.contains_key(&header.sender)
+                    && let Some(at) = self.now.0.checked_sub(span.0)
+                {
+                    self.hear_contact(Time(at), self.now);
+                }
                 Verdict::Local(None)
             }
+            Kind::Resync | Kind::Timestamp | Kind::Handshake => Verdict::Local(None),
             Kind::Probe if is_fleets && header.marks == Marks::Probe(ProbeOf::Gateway) => {
                 self.output.pass_on_probe(&self.config, &header, &datagram[HEADER_BYTES..], sink);
                 Verdict::Local(None)

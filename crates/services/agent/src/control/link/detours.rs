@@ -21,9 +21,10 @@ pub(super) struct Dialled {
 }
 
 impl Link {
-    /// Where the stream in use leads, if it is being served. That may be a carrier.
+    /// Where the stream in use leads, if a fresh relay serves it. That may be a carrier.
     pub fn upstream(&self) -> Option<SocketAddr> {
-        Some(self.stream.as_ref().filter(|_| self.is_connected() && !self.cut)?.relay)
+        let is_well = self.is_connected() && self.detour.has_fresh_relay() && !self.cut;
+        Some(self.stream.as_ref().filter(|_| is_well)?.relay)
     }
 
     pub fn is_carried(&self) -> bool {
