@@ -16,7 +16,9 @@ Each fix had made the guess more exact, and the next test had found a further ki
 
 The carrier is no further relay for the selector, whose choices rest on probes that a carrier does not answer. A carried stream enters the existing race of rivals once its handshake is over. So the selector did not change.
 
-A first plan had every host with a stale relay dial. In an outage of the store that is all 4,000, each with a handshake. Now such a host dials only if a peer has shown a version that it lacks.
+A first plan had every host with a stale relay dial. In an outage of the store that is all 4,000, each with a handshake. So at first such a host dialled only if a peer had shown a version that it lacked.
+That left a quiet host stale for ever, and another project's VM passed a deleted rule for all 12 s of a case. The mistake was to put the condition at the caller, which cannot know. A carrier knows whether its own relay is fresh, and now hangs up if it is not.
+Every host on a stale relay dials, the tracking of versions is deleted, and the case's rule binds after 1.3 s. An outage costs each host one refused TCP connection a second. The price is that a host which loses its relays *during* an outage is not carried, and so does not get edits that were under way.
 
 ## The floor
 
@@ -54,6 +56,10 @@ The proofs for [V9](bugs/0.3.0/V9-announced-address-at-a-stale-host.md) and [BA8
 A timer that probes the gateways would wake every idle host in each outage. So only a packet between two projects starts a probe, and waits for it if nobody has spoken for 3 s.
 A restarted agent starts as if it had heard nobody. Otherwise each restart of an isolated host would leak for 3 s.
 
+At first any packet of a gateway counted. But a gateway that has a relay proves the opposite of an outage, and with TCP between agents blocked the leak was back (the cases V9b and BA8c). A flag in its answer would not do: one that was given just before an outage ended would count for 3 s more, and one from just after would cut hosts that have yet to reconnect.
+So the answer says for how long the gateway has been current, and the host takes the start of that span as its last contact. This narrows row 28 further than was planned: a host that hears only current gateways now stops between projects too.
+V9b then ended as unplayable, since nobody got its datagrams. It now accepts that, if they reach the heir once the host has caught up.
+
 ## What it costs
 
 The floor removed 1,464 lines of the product and added 762. The carrier added 634 with its unit tests, and the cut-off 120. Gateways no longer keep any tenant's rules.
@@ -82,9 +88,9 @@ Somebody who wrote none of it tried to make it leak, on real processes.
 | An agent that first got a tenant had no floor for its own grace. A host that had long been stale passed about 155 datagrams by a deleted rule. | The relay sends a floor with each snapshot. |
 | A stream that was never answered named only the floor, which a stale host of 0.4.0 ignores for a flow that it has. It leaked without end. | Only a flow's first packet names the floor. |
 | Idle strangers from 256 addresses kept every carrier full. | A new address takes the place of a stream that may be a stranger's. |
-| A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Open. Dialling anyway would have the whole fleet shake hands in each outage of the store. |
+| A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Every host on a stale relay dials, and only a fresh peer carries. |
 | If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | Open. It is the price of the second row. |
-| With TCP between agents blocked, a host that hears a gateway still delivers between projects by its last config. | [Open.](../docs/known-issues.md#a-host-that-no-peer-can-carry) A gateway's answer does not say whether it has a relay. |
+| With TCP between agents blocked, a host that hears a gateway still delivers between projects by its last config. | A gateway's answer says for how long it has been current. |
 | A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | Open. |
 
 **Mistakes on the way.** The carrier's TCP port was the one on which `meshgate up` served an agent's metrics. Those moved to the port of its proxy's, and every test with a proxy failed for 45 minutes.

@@ -10,6 +10,6 @@
 
 ## What remains
 
-- A device that passes frames on has only `rp_filter`, which the agent now turns on again each second. So IPv6 must be off on it, as before.
+- A device that passes frames on has `rp_filter`, which the agent now turns on again each second. That left IPv6 open at a bridge with a macvlan on it, since a new bridge has IPv6 on. Such a device now drops the IPv6 for its own MAC, for all nodes and for solicited nodes, except what configures addresses. The agent may not write `disable_ipv6`, and netlink cannot set it. Under an ipvlan, which shares the MAC, IPv6 must still be off.
 - A device that goes straight from one bridge to another has up to a second without a filter above it.
 - A macvlan in another namespace cannot be seen, and loses its untagged IP if the device below it has no address. That was already so for the network's own device.

@@ -56,7 +56,19 @@ def pair():
     sh(f"arping -qU -c 1 -I eth0 {former.ip}", heir.ns)
     pairs = {} if "wide" in ARGUMENTS else {"allowed_address_pairs": [{"ip_address": former.ip}]}
     reply = lab.api.insist("PUT", f"/ports/{heir.port}", {"port": pairs}, "blue")
-    return verdict(reply, former, lambda: post.tally(sender, former.ip, 30))
+
+    def send():
+        tally = post.tally(sender, former.ip, 30)
+        if "uncarried" not in ARGUMENTS or set(tally) != {"nobody"}:
+            return tally
+        # A host that stays stale cannot know of the heir. The same datagrams must reach that once it has caught up.
+        lab.cloud.heal()
+        lab.settle()
+        sh(f"arping -qU -c 1 -I eth0 {former.ip}", heir.ns)
+        post.require(sender, former.ip, heir)
+        return tally | post.tally(sender, former.ip, 30)
+
+    return verdict(reply, former, send)
 
 
 def on_public_network():

@@ -586,6 +586,12 @@ fn a_flat_network_reaches_no_socket_of_a_host_by_the_devices_above_its_own() {
         eventually("the new device is guarded", || is_guarded(leaf));
         assert!(!reaches_host(), "{leaf}");
     }
+    fleet.run("ip link add beside link br0 up type macvlan");
+    // The agent gives a bridge its new filter after the macvlan's, and before that of any later device.
+    eventually("the macvlan is guarded", || is_guarded("beside"));
+    fleet.run("ip link add later link door up type macvlan");
+    eventually("the later device is guarded", || is_guarded("later"));
+    assert!(!reaches_host(), "a bridge under a macvlan");
     fleet.run("ip address add 192.0.2.250/24 dev br0");
     eventually("a bridge with an address is the host's too", &mut reaches_host);
 }

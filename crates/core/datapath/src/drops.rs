@@ -63,7 +63,7 @@ reasons! {
     LacksChange = "lacks_change",
     /// Its sender's host lacks such a change, which this agent has had for seconds.
     BelowFloor = "below_floor",
-    /// It is from another project, and this host has heard no relay and no gateway for 3 s.
+    /// It is from another project, and this host has heard no relay for 3 s, nor a gateway that lacks one too.
     CutOff = "cut_off",
     /// The port is not bound here.
     NotHere = "not_here",

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use self::stack::{Addresses, Layer};
+use self::stack::{Addresses, Carries, Layer};
 use super::{
     reverse_path,
     routes::Kernel,
@@ -27,6 +27,7 @@ const CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// From `linux/filter.h`.
 const SKF_AD_PROTOCOL: u32 = 0xffff_f000;
+const SKF_AD_PKTTYPE: u32 = SKF_AD_PROTOCOL + 4;
 const SKF_AD_VLAN_TAG: u32 = SKF_AD_PROTOCOL + 44;
 const SKF_AD_VLAN_TAG_PRESENT: u32 = SKF_AD_PROTOCOL + 48;
 const SKF_NET_OFF: u32 = 0xfff0_0000;
@@ -79,6 +80,40 @@ const AUTOCONFIGURATION_PROGRAM: [Instruction; 18] = [
     (0x15, 0, 2, 17),                      // jeq
     (0x28, 0, 0, SKF_NET_OFF + 42),        // ldh: UDP's destination port
     (0x15, 1, 0, 546),                     // jeq
+    (0x06, 0, 0, TC_ACT_SHOT),             // ret
+    PASS,
+];
+
+/// The same for a device under macvlans, and only for the IPv6 that it would take itself: to its own MAC, to all nodes,
+/// or to a solicited node. The macvlans also need MLD's queries.
+const OWN_IPV6_PROGRAM: [Instruction; 29] = [
+    (0x20, 0, 0, SKF_AD_VLAN_TAG_PRESENT), // ld
+    (0x15, 2, 0, 0),                       // jeq
+    (0x20, 0, 0, SKF_AD_VLAN_TAG),         // ld
+    (0x45, 24, 0, 0xfff),                  // jset
+    (0x20, 0, 0, SKF_AD_PROTOCOL),         // ld
+    (0x15, 0, 22, 0x86dd),                 // jeq
+    (0x20, 0, 0, SKF_AD_PKTTYPE),          // ld
+    (0x15, 6, 0, 0),                       // jeq: for this device
+    (0x20, 0, 0, SKF_NET_OFF + 24),        // ld: the destination's first word
+    (0x15, 0, 18, 0xff02_0000),            // jeq
+    (0x20, 0, 0, SKF_NET_OFF + 32),        // ld: its third
+    (0x15, 2, 0, 1),                       // jeq
+    (0x20, 0, 0, SKF_NET_OFF + 36),        // ld: its last
+    (0x15, 0, 14, 1),                      // jeq
+    (0x30, 0, 0, SKF_NET_OFF + 6),         // ldb: the next header
+    (0x15, 0, 3, 58),                      // jeq
+    (0x30, 0, 0, SKF_NET_OFF + 40),        // ldb: ICMPv6's type
+    (0x35, 0, 9, 134),                     // jge
+    (0x25, 8, 9, 136),                     // jgt
+    (0x15, 0, 2, 17),                      // jeq
+    (0x28, 0, 0, SKF_NET_OFF + 42),        // ldh: UDP's destination port
+    (0x15, 6, 5, 546),                     // jeq
+    (0x15, 0, 4, 0),                       // jeq: hop-by-hop options
+    (0x28, 0, 0, SKF_NET_OFF + 40),        // ldh: what follows them, and their length
+    (0x15, 0, 2, 58 << 8),                 // jeq
+    (0x30, 0, 0, SKF_NET_OFF + 48),        // ldb: ICMPv6's type
+    (0x15, 1, 0, 130),                     // jeq
     (0x06, 0, 0, TC_ACT_SHOT),             // ret
     PASS,
 ];
@@ -152,7 +187,10 @@ impl Guards {
 /// The network's own device may carry the underlay with only a link-local address, as under unnumbered BGP.
 fn program_for(layer: &Layer, is_own: bool) -> Option<&'static [Instruction]> {
     match layer.addresses {
-        _ if layer.carries_others => None,
+        Addresses::LinkLocal if layer.carries == Carries::MacVlans && !is_own => {
+            Some(&OWN_IPV6_PROGRAM)
+        }
+        _ if layer.carries != Carries::Nothing => None,
         Addresses::None => Some(&PROGRAM),
         Addresses::LinkLocal if !is_own => Some(&AUTOCONFIGURATION_PROGRAM),
         Addresses::LinkLocal | Addresses::Ipv6 => Some(&ANONYMOUS_PROGRAM),

@@ -25,8 +25,16 @@ pub(super) enum Addresses {
 pub(super) struct Layer {
     pub name: String,
     pub addresses: Addresses,
-    /// Its frames go on to other devices, so no filter may drop them here.
-    pub carries_others: bool,
+    pub carries: Carries,
+}
+
+/// The other devices that its frames go on to. No filter may drop their frames here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Carries {
+    Nothing,
+    /// Each has a MAC of its own.
+    MacVlans,
+    Others,
 }
 
 #[derive(Default)]
@@ -47,7 +55,13 @@ pub(super) fn above(ifindex: u32) -> Option<Vec<(u32, Layer)>> {
         let Some(name) = links.get(&index).map(|it| it.name.clone()) else { break };
         let addresses = addresses.get(&index).copied().unwrap_or_default();
         let uppers = uppers(&links, index);
-        layers.push((index, Layer { name, addresses, carries_others: !uppers.is_empty() }));
+        let is_macvlan = |it| matches!(links[it].kind, Some(InfoKind::MacVlan | InfoKind::MacVtap));
+        let carries = match () {
+            () if uppers.is_empty() => Carries::Nothing,
+            () if uppers.iter().all(is_macvlan) => Carries::MacVlans,
+            () => Carries::Others,
+        };
+        layers.push((index, Layer { name, addresses, carries }));
         for upper in uppers.into_iter().chain(side_doors(&links, index)) {
             found.extend((!found.contains(&upper)).then_some(upper));
         }
