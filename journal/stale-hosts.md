@@ -10,15 +10,16 @@ Each fix had made the guess more exact, and the next test had found a further ki
 
 | option | verdict |
 |---|---|
-| **TCP to the peer's tunnel address, which the peer splices to its relay** | Chosen. It has no protocol of its own: the caller's TLS ends at the relay. It needs one more open port. |
+| **TCP to the peer's tunnel address, which the peer splices to its relay** | Chosen. Its whole protocol is a greeting of one byte, and the caller's TLS ends at the relay. It needs one more open port. |
 | The stream inside the tunnel | Not built. It needs no new port and only agents could use it. But it needs a reliable transport over datagrams, through the packet threads of both ends. |
 | A peer hands over its own copy of the config | Not built. It lacks the other host's details and keys, and a stolen host could forge it. |
 
 The carrier is no further relay for the selector, whose choices rest on probes that a carrier does not answer. A carried stream enters the existing race of rivals once its handshake is over. So the selector did not change.
 
 A first plan had every host with a stale relay dial. In an outage of the store that is all 4,000, each with a handshake. So at first such a host dialled only if a peer had shown a version that it lacked.
-That left a quiet host stale for ever, and another project's VM passed a deleted rule for all 12 s of a case. The mistake was to put the condition at the caller, which cannot know. A carrier knows whether its own relay is fresh, and now hangs up if it is not.
-Every host on a stale relay dials, the tracking of versions is deleted, and the case's rule binds after 1.3 s. An outage costs each host one refused TCP connection a second. The price is that a host which loses its relays *during* an outage is not carried, and so does not get edits that were under way.
+That left a quiet host stale for ever, and another project's VM passed a deleted rule for all 12 s of a case. The mistake was to put the condition at the caller, which cannot know. A carrier knows whether its own relay is fresh, and now says so in one byte before TLS begins.
+Every host on a stale relay dials, the tracking of versions is deleted, and the case's rule binds after 1.3 s. An outage costs each host one short TCP connection a second.
+At first a stale carrier simply hung up, which needed no byte. But a host that had lost its relays as well then stayed without the last edits for the whole outage, and an existing test caught that.
 
 ## The floor
 
@@ -88,7 +89,7 @@ Somebody who wrote none of it tried to make it leak, on real processes.
 | An agent that first got a tenant had no floor for its own grace. A host that had long been stale passed about 155 datagrams by a deleted rule. | The relay sends a floor with each snapshot. |
 | A stream that was never answered named only the floor, which a stale host of 0.4.0 ignores for a flow that it has. It leaked without end. | Only a flow's first packet names the floor. |
 | Idle strangers from 256 addresses kept every carrier full. | A new address takes the place of a stream that may be a stranger's. |
-| A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Every host on a stale relay dials, and only a fresh peer carries. |
+| A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Every host on a stale relay dials, and goes on if the peer's relay is fresh. |
 | If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | Open. It is the price of the second row. |
 | With TCP between agents blocked, a host that hears a gateway still delivers between projects by its last config. | A gateway's answer says for how long it has been current. |
 | A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | Open. |

@@ -53,6 +53,7 @@ def crowd():
         try:
             with bound(lab.guests.bystander, sources[0], 0, socket.SOCK_STREAM) as sock:
                 sock.connect((cloud.nodes["g0"].ip, 6081))
+                sock.recv(1)  # The greeting.
                 with context.wrap_socket(sock) as tls:
                     tls.sendall(bytes(64))
                     return tls.recv(100)

@@ -1,7 +1,7 @@
 //! Decides when a host asks a peer to carry its stream to a relay, and when it looks for the direct way again.
 //!
 //! A host needs a *carrier* if no relay speaks to it, or only one that has lost the store. It cannot tell that from an
-//! outage of the store. But then no peer has a fresh relay, so each hangs up, and the relays are spared the handshakes.
+//! outage of the store. But then no peer says that it has a fresh relay, so no stream is opened.
 
 use std::time::Duration;
 
@@ -84,7 +84,7 @@ impl Detour {
         }
     }
 
-    /// Whether this agent's own stream is worth sharing with a peer.
+    /// Whether its relay last said that it is in touch with the store.
     pub fn has_fresh_relay(&self) -> bool {
         matches!(self.own_relay, OwnRelay::Fresh)
     }

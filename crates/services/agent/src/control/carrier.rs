@@ -1,7 +1,8 @@
 //! Carries a peer's stream to this agent's relay. See journal/stale-hosts.md.
 //!
 //! The bytes are TLS between that peer and the relay. So a carrier can neither read nor forge config, and the
-//! relay decides whom it serves. A carrier without a fresh relay hangs up.
+//! relay decides whom it serves. A carrier without a relay hangs up. Any other first sends a [`Greeting`], and dials its
+//! relay once the caller has spoken.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +20,7 @@ use mio::{
 use crate::net::Source;
 
 /// With this many streams, a new one takes the place of one from an address that has more, or else of the oldest that
-/// may be a stranger's. Otherwise it is refused.
+/// may be a stranger's, silent ones first. Otherwise it is refused.
 const MAX_STREAMS: usize = 256;
 
 /// A relay closes a stream sooner than this unless its caller has shown a certificate.
@@ -36,6 +37,14 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// The listener's number among the [`Source::Carried`].
 const LISTENER: usize = 0;
 
+/// The one byte that says how the carrier's own relay stands with the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum Greeting {
+    Stale = 0,
+    Fresh = 1,
+}
+
 pub(super) struct Carrier {
     listener: TcpListener,
     registry: Registry,
@@ -45,8 +54,10 @@ pub(super) struct Carrier {
 
 struct Carried {
     caller: IpAddr,
+    relay: SocketAddr,
     /// The caller's socket and the relay's, each with what it has yet to take from the other.
-    ends: [(TcpStream, Vec<u8>); 2],
+    near_end: (TcpStream, Vec<u8>),
+    far_end: Option<(TcpStream, Vec<u8>)>,
     began: Instant,
     relay_spoke_at: Instant,
 }
@@ -67,16 +78,17 @@ impl Carrier {
         self.streams.len()
     }
 
-    /// Call it on each event. `relay` is where this agent's own stream leads, if a fresh relay serves that.
-    pub fn serve(&mut self, number: usize, relay: Option<SocketAddr>) {
+    /// Call it on each event. `relay` is where this agent's own stream leads, if that is being served.
+    pub fn serve(&mut self, number: usize, relay: Option<(SocketAddr, Greeting)>) {
+        let pass_on = |it: &mut Carried| it.pass_on(&self.registry, number);
         if number == LISTENER {
             self.accept(relay);
-        } else if self.streams.get_mut(&number).is_some_and(|it| it.pass_on().is_err()) {
+        } else if self.streams.get_mut(&number).is_some_and(|it| pass_on(it).is_err()) {
             self.streams.remove(&number);
         }
     }
 
-    fn accept(&mut self, relay: Option<SocketAddr>) {
+    fn accept(&mut self, relay: Option<(SocketAddr, Greeting)>) {
         self.streams.retain(|_, it| it.relay_spoke_at.elapsed() < IDLE);
         for _ in 0..ACCEPTS_PER_TURN {
             let Ok((socket, from)) = self.listener.accept() else { return };
@@ -98,25 +110,23 @@ impl Carrier {
         let own = numbers.get(&caller).map_or(0, Vec::len);
         let most = numbers.into_values().max_by_key(Vec::len).filter(|it| it.len() > own + 1);
         let is_unproved = |it: &Carried| own == 0 && it.began.elapsed() < PROOF_TIME;
-        let unproved = self.streams.iter().find(|(_, it)| is_unproved(it)).map(|it| *it.0);
+        let unproved = self.streams.iter().filter(|(_, it)| is_unproved(it));
+        let unproved = unproved.min_by_key(|(_, it)| it.far_end.is_some()).map(|it| *it.0);
         let replaced = most.and_then(|it| it.last().copied()).or(unproved);
         replaced.and_then(|it| self.streams.remove(&it)).is_some()
     }
 
     fn carry(
         &mut self,
-        (socket, caller): (TcpStream, IpAddr),
-        relay: SocketAddr,
+        (mut socket, caller): (TcpStream, IpAddr),
+        (relay, greeting): (SocketAddr, Greeting),
     ) -> io::Result<()> {
         self.last_number += 1;
-        let token = Source::Carried(self.last_number).into();
-        let mut ends = [socket, TcpStream::connect(relay)?].map(|it| (it, Vec::new()));
-        for (socket, _) in &mut ends {
-            meshgate_channel::tune(socket)?;
-            self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        }
+        watch(&mut socket, &self.registry, self.last_number)?;
+        socket.write_all(&[greeting as u8])?;
+        let (near_end, began) = ((socket, Vec::new()), Instant::now());
         let stream =
-            Carried { caller, ends, began: Instant::now(), relay_spoke_at: Instant::now() };
+            Carried { caller, relay, near_end, far_end: None, began, relay_spoke_at: began };
         self.streams.insert(self.last_number, stream);
         Ok(())
     }
@@ -124,14 +134,36 @@ impl Carrier {
 
 impl Carried {
     /// Moves what the sockets allow. An error, or either's end, ends the stream.
-    fn pass_on(&mut self) -> io::Result<()> {
-        let [caller, relay] = &mut self.ends;
+    fn pass_on(&mut self, registry: &Registry, number: usize) -> io::Result<()> {
+        let caller = &mut self.near_end;
+        let relay = match &mut self.far_end {
+            Some(relay) => relay,
+            None => match caller.0.peek(&mut [0]) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(_) => {
+                    let mut socket = TcpStream::connect(self.relay)?;
+                    watch(&mut socket, registry, number)?;
+                    self.far_end.insert((socket, Vec::new()))
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            },
+        };
         // The relay's last words, such as a refusal, go first.
         if copy(&mut relay.0, caller)? {
             self.relay_spoke_at = Instant::now();
         }
         copy(&mut caller.0, relay).map(drop)
     }
+}
+
+fn watch(socket: &mut TcpStream, registry: &Registry, number: usize) -> io::Result<()> {
+    meshgate_channel::tune(socket)?;
+    registry.register(
+        socket,
+        Source::Carried(number).into(),
+        Interest::READABLE | Interest::WRITABLE,
+    )
 }
 
 /// Copies until one socket is empty or the other full, and says whether it has read anything.
@@ -173,7 +205,7 @@ mod tests {
                 poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
                 for event in &events {
                     let Source::Carried(number) = event.token().into() else { unreachable!() };
-                    carrier.serve(number, relay);
+                    carrier.serve(number, relay.map(|it| (it, Greeting::Fresh)));
                 }
             }
         });
@@ -184,8 +216,16 @@ mod tests {
         let relay = net::TcpListener::bind("127.0.0.1:0").unwrap();
         let sent = Vec::from_iter((0..8_000_000u32).map(|n| (n % 251) as u8));
         beside_carrier(relay.local_addr().ok(), |carrier| {
-            let caller = net::TcpStream::connect(carrier).unwrap();
-            let called = relay.accept().unwrap().0;
+            // One that has only heard the greeting never reaches the relay.
+            let [_, mut caller] = [(); 2].map(|()| {
+                let (mut caller, mut greeting) = (net::TcpStream::connect(carrier).unwrap(), [9]);
+                caller.read_exact(&mut greeting).unwrap();
+                assert_eq!(greeting, [Greeting::Fresh as u8]);
+                caller
+            });
+            caller.write_all(b"!").unwrap();
+            let mut called = relay.accept().unwrap().0;
+            called.read_exact(&mut [0]).unwrap();
             for (mut from, mut to) in [(&caller, &called), (&called, &caller)] {
                 let mut got = vec![0; sent.len()];
                 thread::scope(|scope| {
@@ -214,13 +254,15 @@ mod tests {
     fn fill_and_call(addresses: usize) {
         let (poll, any) = (Poll::new().unwrap(), "127.0.0.1:0".parse().unwrap());
         let mut carrier = Carrier::open(any, poll.registry()).unwrap();
-        let relay = net::TcpListener::bind(any).unwrap();
-        let relay = relay.local_addr().unwrap();
+        let listener = net::TcpListener::bind(any).unwrap();
+        let relay = listener.local_addr().unwrap();
         let address = |n: usize| IpAddr::V4((n as u32).into());
         let [first, other] = [0, addresses].map(address);
         for crowd in (0..MAX_STREAMS).map(|n| address(n % addresses)) {
             assert!(carrier.make_room(crowd));
-            carrier.carry((TcpStream::connect(relay).unwrap(), crowd), relay).unwrap();
+            let socket = TcpStream::from_std(net::TcpStream::connect(relay).unwrap());
+            carrier.carry((socket, crowd), (relay, Greeting::Fresh)).unwrap();
+            listener.accept().unwrap();
         }
         assert_eq!([carrier.make_room(first), carrier.make_room(other)], [false, true]);
         assert_eq!(carrier.count(), MAX_STREAMS - 1);

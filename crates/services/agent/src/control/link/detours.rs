@@ -2,15 +2,27 @@
 //!
 //! Several may be shaking hands at once, since a peer may be cut off too. One that has finished becomes a rival.
 
-use std::{io, net::SocketAddr};
+use std::{
+    io::{self, ErrorKind, Read},
+    net::SocketAddr,
+};
 
 use meshgate_sync::{
     follow::{Dial, Follower},
     timing::{JOIN_TIMEOUT, Now},
 };
 use meshgate_wire::stream::FromAgent;
+use mio::{Interest, net::TcpStream};
 
 use super::{Link, Standby, Stream};
+use crate::{control::carrier::Greeting, net::Source};
+
+/// A call to a carrier whose greeting has yet to come.
+pub(super) struct Called {
+    address: SocketAddr,
+    socket: TcpStream,
+    at: Now,
+}
 
 /// A stream whose handshake is under way.
 pub(super) struct Dialled {
@@ -21,10 +33,11 @@ pub(super) struct Dialled {
 }
 
 impl Link {
-    /// Where the stream in use leads, if a fresh relay serves it. That may be a carrier.
-    pub fn upstream(&self) -> Option<SocketAddr> {
-        let is_well = self.is_connected() && self.detour.has_fresh_relay() && !self.cut;
-        Some(self.stream.as_ref().filter(|_| is_well)?.relay)
+    /// Where the stream in use leads, if it is being served. That may be a carrier.
+    pub fn upstream(&self) -> Option<(SocketAddr, Greeting)> {
+        let stream = self.stream.as_ref().filter(|_| self.is_connected() && !self.cut)?;
+        let is_fresh = self.detour.has_fresh_relay();
+        Some((stream.relay, if is_fresh { Greeting::Fresh } else { Greeting::Stale }))
     }
 
     pub fn is_carried(&self) -> bool {
@@ -35,21 +48,49 @@ impl Link {
     pub fn seek_detour(&mut self, now: Now, carrier: impl FnOnce(usize) -> Option<SocketAddr>) {
         let Some(dial) = self.detour.poll(now).filter(|_| !self.cut) else { return };
         self.dialled.retain(|it| now < it.at + JOIN_TIMEOUT);
-        let (relay, address) = match dial {
-            Dial::Carrier(attempt) => (self.selector.relay().unwrap_or(0), carrier(attempt)),
-            Dial::Relay(attempt) => {
+        self.called.retain(|it| now < it.at + JOIN_TIMEOUT);
+        let _ = match dial {
+            Dial::Carrier(attempt) => carrier(attempt).map(|address| self.call(address, now)),
+            Dial::Relay(attempt) => self.reaches_relays().then(|| {
                 let relay = attempt % self.relays.len();
-                (relay, Some(self.relays[relay]).filter(|_| self.reaches_relays()))
-            }
+                let address = self.relays[relay];
+                self.shake_hands(TcpStream::connect(address)?, (relay, address), false)
+            }),
         };
-        let first = FromAgent::Relays { addresses: self.relays.clone() };
-        if let Some(address) = address
-            && let Ok(channel) = self.dial(address, &first)
-        {
-            let (is_carried, stream) =
-                (matches!(dial, Dial::Carrier(_)), Standby::new(relay, channel));
-            self.dialled.push(Dialled { address, is_carried, stream, at: now });
+    }
+
+    fn call(&mut self, address: SocketAddr, at: Now) -> io::Result<()> {
+        let mut socket = TcpStream::connect(address)?;
+        self.registry.register(&mut socket, Source::OtherRelays.into(), Interest::READABLE)?;
+        self.called.push(Called { address, socket, at });
+        Ok(())
+    }
+
+    /// A host that has a stale relay of its own hangs up on a carrier that has no better one.
+    fn hear_greeting(&mut self, mut called: Called) -> io::Result<()> {
+        let mut greeting = [0];
+        match called.socket.read_exact(&mut greeting) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.called.push(called),
+            Ok(()) if greeting == [Greeting::Fresh as u8] || !self.is_connected() => {
+                self.registry.deregister(&mut called.socket)?;
+                let relay = self.selector.relay().unwrap_or(0);
+                self.shake_hands(called.socket, (relay, called.address), true)?;
+            }
+            result => result?,
         }
+        Ok(())
+    }
+
+    fn shake_hands(
+        &mut self,
+        socket: TcpStream,
+        (relay, address): (usize, SocketAddr),
+        is_carried: bool,
+    ) -> io::Result<()> {
+        let first = FromAgent::Relays { addresses: self.relays.clone() };
+        let stream = Standby::new(relay, self.begin_tls(socket, &first)?);
+        self.dialled.push(Dialled { address, is_carried, stream, at: self.now() });
+        Ok(())
     }
 
     /// Reads those streams. The first that is ready says hello, and the others are closed.
@@ -57,8 +98,12 @@ impl Link {
         if self.cut {
             return;
         }
+        for called in std::mem::take(&mut self.called) {
+            let _ = self.hear_greeting(called);
+        }
         self.dialled.retain_mut(|it| it.stream.listen(&mut self.scratch).is_ok());
         if let Some(ready) = self.dialled.iter().position(|it| it.stream.is_ready()) {
+            self.called.clear();
             let ready = std::mem::take(&mut self.dialled).swap_remove(ready);
             if let Err(error) = self.enter_race(ready, follower) {
                 tracing::debug!(%error, "lost a new stream");
@@ -84,6 +129,7 @@ impl Link {
             let mut streams = self.rivals.close(&mut self.selector, now);
             streams.extend(self.stream.take());
             self.standbys.iter().for_each(|it| self.selector.lost_standby(it.relay, now));
+            self.called.clear();
             self.dialled.clear();
             self.severed = Some((streams, std::mem::take(&mut self.standbys)));
         } else if !is_severed {
