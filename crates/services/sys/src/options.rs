@@ -68,3 +68,11 @@ pub(crate) fn set_value<T>(socket: &impl AsFd, level: i32, name: i32, value: &T)
     check(unsafe { libc::setsockopt(fd, level, name, ptr::from_ref(value).cast(), length) })
         .map(drop)
 }
+
+pub(crate) fn get_option(socket: &impl AsFd, level: i32, name: i32) -> io::Result<libc::c_int> {
+    let (fd, mut value) = (socket.as_fd().as_raw_fd(), 0);
+    let mut length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `value`.
+    check(unsafe { libc::getsockopt(fd, level, name, (&raw mut value).cast(), &raw mut length) })
+        .map(|_| value)
+}

@@ -6,7 +6,8 @@
 use std::{
     ffi::CString,
     fs::{File, OpenOptions},
-    io, mem,
+    io::{self, IoSlice},
+    mem,
     net::Ipv4Addr,
     os::{
         fd::{AsRawFd, OwnedFd},
@@ -15,11 +16,13 @@ use std::{
     ptr,
 };
 
+use smallvec::SmallVec;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{
     check,
     options::{set_buffers, set_option},
+    packet_ring::step,
     udp::enable_timestamps,
 };
 
@@ -28,7 +31,7 @@ const PACKET_VNET_HDR: i32 = 15;
 const PACKET_IGNORE_OUTGOING: i32 = 23;
 
 /// About what a TAP's own queue holds.
-const LINK_BUFFER_BYTES: usize = 4 << 20;
+pub(crate) const LINK_BUFFER_BYTES: usize = 4 << 20;
 
 /// The queue of a device that [`attach`] opens. All tenants share it, and in a flood the kernel's 500
 /// packets would overflow between two reads.
@@ -135,12 +138,11 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
 /// so the host's own traffic costs nothing. The device is promiscuous for as long as the socket is open.
 pub fn attach_promiscuous(name: &str) -> io::Result<Option<File>> {
     let Some((link, index)) = attach_link(name)?.zip(index(name)) else { return Ok(None) };
-    let step = |code: u32, if_true, k| socket2::SockFilter::new(code as u16, if_true, 0, k);
     SockRef::from(&link).attach_filter(&[
-        step(libc::BPF_LD | libc::BPF_ABS, 0, (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32),
-        step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::PACKET_HOST.into()),
-        step(libc::BPF_RET, 0, u32::MAX),
-        step(libc::BPF_RET, 0, 0),
+        step(libc::BPF_LD | libc::BPF_ABS, 0, 0, (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32),
+        step(libc::BPF_JMP | libc::BPF_JEQ, 1, 0, libc::PACKET_HOST.into()),
+        step(libc::BPF_RET, 0, 0, u32::MAX),
+        step(libc::BPF_RET, 0, 0, 0),
     ])?;
     let membership = libc::packet_mreq {
         mr_ifindex: index as libc::c_int,
@@ -178,6 +180,29 @@ pub fn take_overflows(link: &File) -> io::Result<u32> {
         libc::getsockopt(fd, libc::SOL_PACKET, libc::PACKET_STATISTICS, value, &raw mut length)
     })?;
     Ok(stats.tp_drops)
+}
+
+/// Writes each of these frames to a socket of [`attach_link`], and returns how many the device has refused.
+pub fn send_each(link: &File, frames: &[IoSlice<'_>]) -> usize {
+    let header = |frame| {
+        // SAFETY: `mmsghdr` is plain C data, for which zeros are valid.
+        let mut header: libc::mmsghdr = unsafe { mem::zeroed() };
+        // An `IoSlice` is guaranteed to be an `iovec`.
+        header.msg_hdr.msg_iov = ptr::from_ref::<IoSlice>(frame).cast_mut().cast();
+        header.msg_hdr.msg_iovlen = 1;
+        header
+    };
+    let mut headers = SmallVec::<[_; 32]>::from_iter(frames.iter().map(header));
+    let (mut rest, mut lost) = (&mut headers[..], 0);
+    while !rest.is_empty() {
+        // SAFETY: each header points at one of `frames`. The kernel only reads those, and writes only the headers.
+        let sent =
+            unsafe { libc::sendmmsg(link.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
+        // An error is about the first.
+        lost += usize::from(sent < 1);
+        rest = &mut rest[sent.max(1) as usize..];
+    }
+    lost
 }
 
 /// Without virtio headers such a frame can be read. This applies to writes too.

@@ -15,7 +15,10 @@ use meshgate_datapath::{
     Prefetch,
     overload::{Leftovers, MAX_WAIT},
 };
-use meshgate_sys::udp::{Inbox, Received};
+use meshgate_sys::{
+    Frames,
+    udp::{Inbox, Received},
+};
 use meshgate_wire::offload::{Burst, expand, expand_bare, finish_single, is_single, restore_tag};
 
 use self::{
@@ -26,7 +29,7 @@ use crate::{
     access::Access,
     cache::Cache,
     clock,
-    net::{Device, Sample, Source, unshare},
+    net::{Buffers, Device, Sample, Source, unshare},
     role::{Edge, Origin, Role},
     worker::Worker,
 };
@@ -46,6 +49,7 @@ const PAUSE: Duration = Duration::from_micros(200);
 #[derive(Default)]
 pub struct Intake {
     inbox: Inbox,
+    frames: Frames,
     /// Space for one datagram from a ring, or one piece of a device's frame.
     scratch: Vec<u8>,
     /// Space for a device's frame with its VLAN tag.
@@ -230,7 +234,8 @@ impl Intake {
         if began > std::mem::replace(&mut known.read_at, began) + PAUSE {
             known.reads = 0;
         }
-        let reading = match device.read(&mut self.inbox, &mut known.reads) {
+        let mut buffers = Buffers { inbox: &mut self.inbox, frames: &mut self.frames };
+        let reading = match device.read(&mut buffers, &mut known.reads) {
             Ok(reading) => reading,
             Err(error) => {
                 self.dispatcher.decide_batch(access);
@@ -238,9 +243,10 @@ impl Intake {
                 return false;
             }
         };
-        let guess = (!device.is_socket).then(|| self.guess_arrival(access.tick()));
+        let guess = (!device.has_timestamps).then(|| self.guess_arrival(access.tick()));
         let (origin, mut malformed) = (Origin::Device(number), reading.inexpressible);
-        let (mut frames, mut singles) = (self.inbox.drain().peekable(), Packets::new());
+        let mut buffers = Buffers { inbox: &mut self.inbox, frames: &mut self.frames };
+        let (mut frames, mut singles) = (buffers.drain().peekable(), Packets::new());
         while let Some(Received { bytes, waited, tag, .. }) = frames.next() {
             let is_bare = reading.ends_bare && frames.peek().is_none();
             let (came, doubt) = guess.unwrap_or((began.saturating_sub(waited), Duration::ZERO));

@@ -38,8 +38,10 @@ pub struct Outbound {
     unsealed: Vec<(SocketAddr, Sealer, usize)>,
     clear: Vec<u8>,
     seals_later: bool,
-    /// For devices. Each write has where its bytes end.
+    /// For devices, each with where it ends.
     frames: Vec<u8>,
+    ends: Vec<usize>,
+    /// How many of those in a row are for each.
     writes: Vec<(Arc<DeviceFile>, usize)>,
     /// Where the burst in hand is to go. Its data stays where it was read.
     pub burst: Option<Box<(Exit, Burst)>>,
@@ -56,7 +58,7 @@ pub enum Exit {
 
 impl Outbound {
     pub(super) fn new(worker: u8, data: Socket, control: Socket, paths: Vec<Socket>) -> Self {
-        let (frames, writes, is_full) = Default::default();
+        let (frames, ends, writes, is_full) = Default::default();
         Self {
             worker,
             data,
@@ -67,6 +69,7 @@ impl Outbound {
             clear: Vec::new(),
             seals_later: false,
             frames,
+            ends,
             writes,
             burst: None,
             delayed: DelayQueue::default(),
@@ -153,8 +156,12 @@ impl Outbound {
             0 => self.frames.extend_from_slice(frame),
             _ => vlan::push(frame, vlan::tag(number), &mut self.frames),
         }
-        self.writes.push((Arc::clone(device), self.frames.len()));
-        self.is_full |= self.writes.len() >= FULL_WRITES;
+        self.ends.push(self.frames.len());
+        match self.writes.last_mut() {
+            Some((last, count)) if Arc::ptr_eq(last, device) => *count += 1,
+            _ => self.writes.push((Arc::clone(device), 1)),
+        }
+        self.is_full |= self.ends.len() >= FULL_WRITES;
     }
 
     /// Gives the burst in hand its way out. Returns `false` if its frames must go one by one.
@@ -207,7 +214,7 @@ impl Outbound {
                 let headers = burst.device_headers();
                 let mut parts = SmallVec::<[_; 64]>::from_elem(IoSlice::new(&headers), 1);
                 data.for_each(|it| parts.push(IoSlice::new(it)));
-                self.failed_writes += u64::from(device.write(&parts).is_err());
+                self.failed_writes += u64::from(device.medium.write(&parts).is_err());
             }
         }
     }
@@ -255,10 +262,11 @@ impl Outbound {
     }
 
     fn flush_frames(&mut self) {
-        let mut start = 0;
-        for (device, end) in self.writes.drain(..) {
-            let frame = IoSlice::new(&self.frames[mem::replace(&mut start, end)..end]);
-            self.failed_writes += u64::from(device.write(&[frame]).is_err());
+        let (mut start, mut ends) = (0, self.ends.drain(..));
+        for (device, count) in self.writes.drain(..) {
+            let frame = |end| IoSlice::new(&self.frames[mem::replace(&mut start, end)..end]);
+            let frames = SmallVec::<[_; 64]>::from_iter(ends.by_ref().take(count).map(frame));
+            self.failed_writes += device.medium.write_each(&frames) as u64;
         }
         self.frames.clear();
     }

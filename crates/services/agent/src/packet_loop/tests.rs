@@ -104,7 +104,7 @@ fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
     let (reader, writer) = io::pipe().unwrap();
     drop(reader);
     let device = Device::new(File::from(OwnedFd::from(writer)), Framing::Ethernet);
-    Source::Device(0).watch(&device.file.raw, poll.registry()).unwrap();
+    device.watch(0, 0, std::slice::from_ref(poll.registry())).unwrap();
     let (tunnel, mut outbound) =
         Tunnel::open(&args, std::slice::from_ref(poll.registry())).unwrap();
     let worker = parking_lot::Mutex::new(Worker {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{Control, SHORT_BYTES, address::RawAddress};
-use crate::{check, prefetch};
+use crate::{Note, check, prefetch};
 
 /// The most messages in one call.
 const BATCH_MESSAGES: usize = 16;
@@ -149,6 +149,13 @@ impl Inbox {
     pub fn last(&self) -> Option<&[u8]> {
         let index = self.filled.checked_sub(1)?;
         Some(&self.batch.bytes[index * SLOT_BYTES..][..self.batch.headers[index].msg_len as usize])
+    }
+
+    /// What the kernel has said of that one.
+    pub fn last_note(&self) -> Option<Note> {
+        let (came, _, tag) =
+            read_controls(&self.batch.headers[self.filled.checked_sub(1)?].msg_hdr);
+        Some(Note { came: came.unwrap_or_default(), tag })
     }
 
     /// Empties the batch. A message that is a run gives each of its datagrams.

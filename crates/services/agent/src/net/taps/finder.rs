@@ -67,11 +67,12 @@ pub(super) struct Finder {
 }
 
 impl Finder {
-    pub fn start(mut search: Search, links: Arc<Links>, registry: &Registry) -> io::Result<Self> {
-        let keeper = Keeper::open().inspect_err(|error| {
-            tracing::info!(%error, "no io_uring; with many devices a restart takes seconds");
-        });
-        let keeper = keeper.ok().map(Arc::new);
+    pub fn start(
+        mut search: Search,
+        links: Arc<Links>,
+        keeper: Option<Arc<Keeper>>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let (doorbell, bell) = UnixDatagram::pair()?;
         doorbell.set_nonblocking(true).and(bell.set_nonblocking(true))?;
         Source::Links.watch(&doorbell, registry)?;
@@ -81,7 +82,7 @@ impl Finder {
             Job::Search(mut wanted, switched) => {
                 let found = search.run(&mut wanted, switched).into_iter().map(|found| {
                     if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
-                        keeper.keep(&found.file.file.raw);
+                        found.file.file.medium.files().into_iter().for_each(|it| keeper.keep(it));
                     }
                     let link = links.query(&found.name);
                     (found, link)
@@ -135,7 +136,9 @@ fn start_closer(keeper: Option<Arc<Keeper>>) -> io::Result<Sender<Device>> {
             while Arc::strong_count(&file) > 1 {
                 thread::sleep(Duration::from_millis(1));
             }
-            keeper.iter().for_each(|keeper| keeper.release(&file.raw));
+            if let Some(keeper) = &keeper {
+                file.medium.files().into_iter().for_each(|it| keeper.release(it));
+            }
         }
     })?;
     Ok(to_close)

@@ -25,7 +25,10 @@ use std::{
 
 use anyhow::Context;
 use meshgate_model::ObjectRef;
-use meshgate_sys::links::{Link, LinkEvent, Links};
+use meshgate_sys::{
+    Keeper,
+    links::{Link, LinkEvent, Links},
+};
 use meshgate_wire::stream::Device;
 use mio::Registry;
 
@@ -39,7 +42,7 @@ use self::{
     switchover::{Evidence, Side, SwitchedPorts},
 };
 pub use self::{guests::GuestChange, switchover::keep_switched};
-use super::{DeviceFile, Source, assignment::home_of};
+use super::{DeviceFile, Source, assignment::home_of, device::RingMaker};
 use crate::{Args, args::TapSide, clock, runs::Reports};
 
 /// The kernel sends no event for a device in another namespace, nor when another process closes a
@@ -103,10 +106,15 @@ impl Taps {
         let filters = Filters::start().context("cannot open a netlink socket")?;
         let reports =
             Reports::open(&args.runs, &args.name, registry).context("cannot watch --runs")?;
-        let (search, links) = (Search::new(args, side, filters.clone()), Arc::new(links));
+        let keeper = Keeper::open().inspect_err(|error| {
+            tracing::info!(%error, "no io_uring; with many devices a restart takes seconds");
+        });
+        let keeper = keeper.ok().map(Arc::new);
+        let rings = RingMaker::start(workers, keeper.clone()).context("cannot start a thread")?;
+        let (search, links) = (Search::new(args, side, filters.clone(), rings), Arc::new(links));
         Ok(Self {
             refusals: search.refusals.clone(),
-            finder: Finder::start(search, links.clone(), registry)
+            finder: Finder::start(search, links.clone(), keeper, registry)
                 .context("cannot start a thread")?,
             answers: Vec::new(),
             searching: None,
@@ -328,14 +336,14 @@ impl Taps {
     pub fn assign(&mut self, port: ObjectRef, worker: u8) {
         let Some(&number) = self.numbers.get(&port) else { return };
         if let Some(device) = self.devices.get_mut(&number) {
-            device.file.assign(number, worker, &self.registries);
+            device.file.assign(worker, &self.registries);
         }
     }
 
     pub fn use_workers(&mut self, count: u8) {
         self.workers = count.into();
-        for (&number, device) in &mut self.devices {
-            device.file.assign(number, home_of(device.port, self.workers), &self.registries);
+        for device in self.devices.values() {
+            device.file.assign(home_of(device.port, self.workers), &self.registries);
         }
     }
 

@@ -26,6 +26,7 @@ use crate::{
     args::TapSide,
     net::{
         self,
+        device::RingMaker,
         routes::{Kernel, Link},
     },
 };
@@ -36,6 +37,7 @@ pub(super) struct Search {
     side: TapSide,
     namespaces: Option<PathBuf>,
     filters: Filters,
+    rings: RingMaker,
     switchover: Switchover,
     /// The wanted ports that are switched over.
     switched: BTreeSet<ObjectRef>,
@@ -72,7 +74,7 @@ pub type Refusals =
     std::sync::Arc<parking_lot::Mutex<BTreeMap<String, (String, std::time::Duration)>>>;
 
 impl Search {
-    pub fn new(args: &Args, side: TapSide, filters: Filters) -> Self {
+    pub fn new(args: &Args, side: TapSide, filters: Filters, rings: RingMaker) -> Self {
         let (host, namespaces) = (args.name.clone(), args.tap_namespaces.clone());
         Self {
             refusals: Refusals::default(),
@@ -80,6 +82,7 @@ impl Search {
             side,
             namespaces,
             filters,
+            rings,
             switchover: Switchover::default(),
             switched: BTreeSet::new(),
             last_problem: None,
@@ -176,8 +179,11 @@ impl Search {
             } else {
                 Peer::Hypervisor
             };
-            let mut file = net::Device::new(file, Framing::Ethernet);
-            file.offers_ufo = !link.is_veth;
+            let rings = is_own_namespace.then_some(&self.rings);
+            let file = match side {
+                TapSide::File => net::Device::new(file, Framing::Ethernet),
+                TapSide::Link => net::Device::of_link(file, !link.is_veth, rings),
+            };
             found.push(Found { port, name: name.clone(), file, side, ifindex, id, peer, owner });
             false
         });

@@ -1,5 +1,7 @@
 //! Which run is behind a real device, with the steps of the agent in a fixed order.
 
+mod rings;
+
 use std::{
     fs::File,
     io::Write,
@@ -11,6 +13,7 @@ use clap::Parser;
 use meshgate_datapath::Guest;
 use meshgate_model::{Id, Run, Start, TenantId};
 use meshgate_sys::{
+    Frames,
     tun::{self, Kind},
     udp::Inbox,
 };
@@ -18,7 +21,10 @@ use meshgate_testkit::skip;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::*;
-use crate::runs::{Name, Origin, Process, Report, ReportedDevice};
+use crate::{
+    net::Buffers,
+    runs::{Name, Origin, Process, Report, ReportedDevice},
+};
 
 fn ip(words: &str) -> bool {
     Command::new("ip").args(words.split(' ')).output().is_ok_and(|it| it.status.success())
@@ -139,9 +145,9 @@ impl Site {
 
     /// How many frames the first device gives.
     fn read(&mut self) -> io::Result<usize> {
-        let mut inbox = Inbox::default();
-        let read = self.taps.readable(0).unwrap().read(&mut inbox, &mut 0);
-        let frames = inbox.drain().count();
+        let mut buffers = Buffers { inbox: &mut Inbox::default(), frames: &mut Frames::default() };
+        let read = self.taps.readable(0).unwrap().read(&mut buffers, &mut 0);
+        let frames = buffers.drain().count();
         assert!(read.is_ok() || frames == 0);
         read.map(|_| frames)
     }

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use meshgate_datapath::{DropReason, PhysicalNetwork, Wire};
 use meshgate_sys::tun;
-use meshgate_wire::{
-    admin::{Trace, TraceOutcome, TraceStep},
-    offload::Framing,
-};
+use meshgate_wire::admin::{Trace, TraceOutcome, TraceStep};
 use mio::Registry;
 
 use crate::net::routes::Kernel;
@@ -71,9 +68,7 @@ impl PhysicalDevices {
             {
                 self.filters.insert(at, PhysicalFilter::start(name.clone())?);
                 Source::Device(FIRST_NUMBER + at).watch(&file, registry)?;
-                *device = Some(
-                    Device { offers_ufo: false, ..Device::new(file, Framing::Ethernet) }.into(),
-                );
+                *device = Some(Device::of_link(file, false, None).into());
                 tracing::info!(network, device = name, "attached a physical network");
             }
         }
