@@ -75,6 +75,8 @@ pub enum Command {
     Undrain(operator::drain::UndrainArgs),
     /// Put hosts and gateways into a zone; a host prefers the gateways of its own
     Zone(operator::zone::Args),
+    /// Let hosts run the proxies of web load balancers
+    Proxies(operator::proxies::Args),
     /// Remove a host or gateway for good
     Retire(operator::retire::Args),
     /// Declare an empty store to be a new cloud's, if that was installed by hand
@@ -159,6 +161,7 @@ impl Command {
             Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
             Self::Drain(args) => operator::drain::run(args).await?.into(),
             Self::Undrain(args) => operator::drain::undo(args).await?.into(),
+            Self::Proxies(args) => operator::proxies::run(args).await?.into(),
             Self::Zone(args) => operator::zone::run(args).await?.into(),
             Self::Retire(args) => operator::retire::run(args).await?.into(),
             Self::Init(args) => operator::init::run(args).await?.into(),

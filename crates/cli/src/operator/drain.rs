@@ -84,7 +84,8 @@ pub async fn undo(UndrainArgs { name, connection }: UndrainArgs) -> Result<()> {
 }
 
 async fn mark(client: &Client, name: &str, is_drained: bool) -> Result<()> {
-    let change = HostChange { names: vec![name.into()], zone: None, drained: Some(is_drained) };
+    let change =
+        HostChange { names: vec![name.into()], drained: Some(is_drained), ..HostChange::default() };
     Ok(client.change_hosts(&change).await?)
 }
 

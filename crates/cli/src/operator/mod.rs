@@ -11,6 +11,7 @@ pub mod hash_password;
 pub mod init;
 pub mod lookup;
 pub(crate) mod output;
+pub mod proxies;
 pub mod retire;
 pub mod rollback;
 mod servers;

@@ -179,13 +179,18 @@ fn verdict(status: &Status) -> String {
         )
     });
     let quarantine = quarantine.unwrap_or_default();
+    let proxies = String::from_iter(status.proxies.iter().map(|it| {
+        let zone = if it.zone.is_empty() { String::new() } else { format!(" in {}", it.zone) };
+        let state = if it.ready { "" } else { ", and takes none now" };
+        format!("PROXIES: {}{zone} has {} of {}{state}.\n", it.host, it.used, it.capacity)
+    }));
     let limited = String::from_iter(status.limited.iter().map(|it| {
         let (project, writes) =
             (it.project.escape_debug(), count(it.refused_writes as usize, "write"));
         format!("LIMITED: project {project} was refused {writes}. {}\n", it.reason)
     }));
     format!(
-        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{quarantine}{limited}{problems}"
+        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{proxies}{upgrade}{quarantine}{limited}{problems}"
     )
 }
 

@@ -30,7 +30,7 @@ pub struct Args {
 pub async fn run(Args { zone, names, connection }: Args) -> Result<()> {
     let machines = count(names.len(), "machine");
     let place = if zone.is_empty() { "no zone".to_owned() } else { format!("the zone {zone}") };
-    let change = HostChange { names, zone: Some(zone), drained: None };
+    let change = HostChange { names, zone: Some(zone), ..HostChange::default() };
     connection.client()?.change_hosts(&change).await.context("cannot set the zone")?;
     tell!("Put {machines} in {place}.");
     Ok(())

@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use meshgate_schema::Schema;
 use uuid::Uuid;
 
-use crate::{HttpCheck, Id, Mac, Version};
+use crate::{HttpCheck, Id, Mac, ObjectRef, Version};
 
 /// A proxy accepts connections on this TCP port for as long as it serves. The balancer's monitor calls it.
 pub const CHECK_PORT: u16 = 65_535;
@@ -302,6 +302,13 @@ pub struct Condition {
     pub is_inverted: bool,
 }
 
+impl Default for Condition {
+    fn default() -> Self {
+        let (key, value, is_inverted) = Default::default();
+        Self { subject: Subject::Path, key, comparison: Comparison::EqualTo, value, is_inverted }
+    }
+}
+
 /// A pool. One that is set down has no servers.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(closed)]
@@ -390,6 +397,27 @@ pub struct Server {
     /// As in [`Member`](crate::Member).
     #[schema(6)]
     pub is_backup: bool,
+}
+
+/// What a host says of one load balancer's proxy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct ProxyReport {
+    /// Its port.
+    #[schema(1)]
+    pub port: ObjectRef,
+    /// The [version](Proxy::version) by which it serves every new connection. Zero while it serves none.
+    #[schema(2)]
+    pub serves: Version,
+    /// A version that it has failed to serve, and why. It goes on trying.
+    #[schema(3)]
+    pub failure: Option<(Version, String)>,
+    /// The members that fail their checks, sorted.
+    #[schema(4)]
+    pub failing: Vec<Id>,
+    /// The members whose first check has yet to end, sorted. The others of that version pass, if they have a monitor.
+    #[schema(5)]
+    pub unchecked: Vec<Id>,
 }
 
 impl Proxy {

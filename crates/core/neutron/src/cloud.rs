@@ -8,10 +8,12 @@ use std::{
 use ipnet::IpNet;
 use meshgate_model::{
     Format, Formats, Host, HostId, HostRef, ObjectRef, Segment, TenantId, Version,
+    proxy::ProxyReport,
 };
 use uuid::Uuid;
 
 use crate::{
+    Fitness, ProxyHost,
     ranges::RangeSizes,
     state::{FormerServer, Ipv4Pool, Key, Pool, Port, Quotas, Tenant},
 };
@@ -58,6 +60,21 @@ pub trait Site {
     /// Whether this agent may be at a relay that this server does not hear.
     fn is_out_of_sight(&self, _agent: HostId) -> bool {
         false
+    }
+
+    /// The hosts that take load balancers' proxies. Their loads count `edited` in place of the stored tenant.
+    fn proxy_hosts(&self, _edited: &Tenant) -> Vec<ProxyHost> {
+        Vec::new()
+    }
+
+    /// Whether a host runs proxies, be it marked or not.
+    fn proxy_fitness(&self, _host: HostId) -> Fitness {
+        Fitness::Doubtful
+    }
+
+    /// The last that a host has said of the proxy on this port.
+    fn proxy_report(&self, _host: HostId, _port: ObjectRef) -> Option<&ProxyReport> {
+        None
     }
 
     /// What the hosts say of a port's prepared move.

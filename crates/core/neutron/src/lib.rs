@@ -45,6 +45,7 @@ pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
 pub use resources::{
     endpoints,
+    lbaas::proxies::{Fitness, ProxyHost, due as due_proxies, tend as tend_proxies},
     ports::bindings::{end_move, rebind},
 };
 pub use serve::{Request, Target, is_costly, is_long, is_octavias_path, read};

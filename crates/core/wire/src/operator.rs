@@ -52,8 +52,26 @@ pub struct Status {
     /// The projects that have met a quota or a rate on this server in the last minute. That is no problem by itself.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub limited: Vec<LimitedProject>,
+    /// The hosts that take load balancers' proxies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<ProxyCapacity>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
+}
+
+/// A host that takes load balancers' proxies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProxyCapacity {
+    /// Its name.
+    pub host: String,
+    /// Empty for none.
+    pub zone: String,
+    /// How many it takes.
+    pub capacity: u32,
+    /// How many it has.
+    pub used: u32,
+    /// Whether it is connected, and can run them.
+    pub ready: bool,
 }
 
 /// A project whose writes are being refused.
@@ -178,6 +196,9 @@ pub struct HostChange {
     /// Only for gateways.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drained: Option<bool>,
+    /// Only for hosts: how many load balancers' proxies each takes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxies: Option<u32>,
 }
 
 /// `GET /hosts`.

@@ -25,6 +25,7 @@ mod named_servers;
 mod nova;
 mod pool;
 mod presence;
+mod proxies;
 mod readiness;
 mod releases;
 mod seen;

@@ -6,12 +6,14 @@
 //! identity   who is calling        relays   links to them        nova   sends it events
 //! engine     follows the store, and carries out writes       audit  who did what
 //! metadata   fetches guests' metadata from Nova, for their hosts
+//! barbican   fetches load balancers' TLS keys, for their proxies' hosts
 //! ledger     keeps usage, and who had which public address
 //! ```
 
 mod args;
 mod audit;
 mod background;
+mod barbican;
 mod engine;
 mod gate;
 mod http;
@@ -31,6 +33,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 pub use args::{Args, Clients, Limits};
+pub use barbican::BarbicanArgs;
 pub use identity::hash_password;
 pub use ledger::LedgerArgs;
 use meshgate_pki::Credentials;
@@ -46,6 +49,7 @@ use tokio::{
 
 use crate::{
     audit::Audit,
+    barbican::Barbican,
     engine::Engine,
     http::{Connections, Lanes, Server},
     identity::Identity,
@@ -82,6 +86,7 @@ pub async fn serve(
     let tls = shown.as_ref().unwrap_or(&credentials).server_config_without_client_auth();
     let identity = Identity::load(&args)?;
     let nova = Nova::load(&args)?;
+    let barbican = Barbican::load(&args)?.map(Arc::new);
     let store = Store::open(&args.store)?;
 
     let (mut registry, health) = (registry("api"), Health::default());
@@ -119,12 +124,21 @@ pub async fn serve(
     if let Some(nova) = nova {
         tasks.spawn(nova::notify(nova, engine.clone()));
     }
-    if let Some(serve) = metadata::listen(&args.metadata, &credentials, engine.clone())? {
+    if let Some(serve) =
+        metadata::listen(&args.metadata, &credentials, engine.clone(), barbican.clone())?
+    {
         tasks.spawn(serve);
     }
     let (address, tls) = (args.listen, (!args.no_tls).then_some(tls));
-    let server =
-        Server::new(args, identity, engine.clone(), links, audit.clone(), ledger.transpose()?);
+    let server = Server::new(
+        args,
+        identity,
+        barbican,
+        engine.clone(),
+        links,
+        audit.clone(),
+        ledger.transpose()?,
+    );
     let serve_http = async {
         // A refused connection sends a client or a load balancer on to another server at once.
         engine.time_to_listen().await;

@@ -19,27 +19,43 @@ use crate::{
     http::Result,
     resources::{COLLECTIONS, lbaas},
     sharing,
-    state::{Key, Kind},
+    state::{Entry, Key, Kind, Port, Stored},
 };
 
 impl Edit<'_> {
     /// Runs the pass over what has changed since it last ran. [`Draft::attempt`](crate::Draft::attempt) ends
     /// with it, so call it only to read its results, as for a reply.
     pub(crate) fn settle(&mut self) -> Result<()> {
-        for (id, old) in self.copy_unsettled() {
-            let old = old.as_deref().map(|it| it.resource());
-            ports::follow(self, id, old)?;
-            lbaas::ports::follow(self, id, old)?;
-            former_subnets::follow(self, id, old);
-            servers::follow(self, id, old);
-            former_servers::follow(self, id, old);
-            external_users::follow(self, id, old);
-        }
+        let written = self.copy_unsettled();
+        written.iter().try_for_each(|(&id, old)| self.follow(id, old.as_deref()))?;
+        // The ports that this makes or removes have their consequences too.
+        let mut ports = match lbaas::proxies::settle(self)? {
+            true => self.copy_unsettled(),
+            false => Default::default(),
+        };
+        ports.retain(|id, old| {
+            let is_proxy = |it: &Port| it.object.proxy().is_some();
+            let was_proxy =
+                old.as_ref().and_then(|it| Port::of(it.resource())).is_some_and(is_proxy);
+            !written.contains_key(id) && was_proxy != self.get(*id).is_some_and(is_proxy)
+        });
+        ports.iter().try_for_each(|(&id, old)| self.follow(id, old.as_deref()))?;
         sharing::settle(self)?;
         contested::check(self)?;
         self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;
         revisions::raise(self);
         self.mark_settled();
+        Ok(())
+    }
+
+    fn follow(&mut self, id: Id, old: Option<&Entry>) -> Result<()> {
+        let old = old.map(Entry::resource);
+        ports::follow(self, id, old)?;
+        lbaas::ports::follow(self, id, old)?;
+        former_subnets::follow(self, id, old);
+        servers::follow(self, id, old);
+        former_servers::follow(self, id, old);
+        external_users::follow(self, id, old);
         Ok(())
     }
 }

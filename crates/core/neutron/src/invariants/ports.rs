@@ -27,7 +27,7 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
     if has_become(is_limited_interface) {
         return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
     }
-    require_fit_hosts(edit, old, new)
+    if new.object.proxy().is_some() { Ok(()) } else { require_fit_hosts(edit, old, new) }
 }
 
 /// Keeps a guest off a hypervisor that cannot serve it, by whatever request it would get there.

@@ -62,16 +62,21 @@ fn whole_of(part: &Resource) -> Option<Id> {
 fn listed_by(part: &Resource) -> [Option<Id>; 2] {
     match part {
         Resource::Port(it) => [it.object.router, it.object.as_subport().map(|it| it.parent)],
-        Resource::Listener(it) => [Some(it.object.balancer), it.object.pool],
+        Resource::Listener(it) => [Some(it.object.balancer), it.pool()],
         Resource::Pool(it) => [Some(it.object.balancer), None],
         Resource::Member(it) => [Some(it.object.pool), None],
         Resource::Monitor(it) => [Some(it.object.pool), None],
+        Resource::L7Policy(it) => [Some(it.listener), it.pool()],
+        Resource::L7Rule(it) => [Some(it.policy), None],
         _ => [None; 2],
     }
 }
 
-/// A router has its interfaces' addresses, and a trunk's parent shows its subports' MACs.
+/// A router has its interfaces' addresses, and a trunk's parent shows its subports' MACs. A listener shows its policies in order.
 fn has_new_entry(old: &Resource, new: &Resource) -> bool {
+    if let (Resource::L7Policy(old), Resource::L7Policy(new)) = (old, new) {
+        return old.position != new.position;
+    }
     Port::of(old).zip(Port::of(new)).is_some_and(|(old, new)| match new.object.router {
         Some(_) => old.object.fixed_ips != new.object.fixed_ips,
         None => old.object.mac != new.object.mac,
@@ -114,7 +119,9 @@ fn without_unshown(resource: &Resource) -> Resource {
         }
         Resource::Subnet(it) => (it.uplink_port, it.object.users) = (None, None),
         Resource::Router(it) => it.object.public_address = None,
-        Resource::Balancer(it) => it.object.floating = None,
+        Resource::Balancer(it) => (it.object.floating, it.last_way_port) = (None, 0),
+        Resource::Listener(it) => (it.object.pool, it.proxied) = (it.pool(), None),
+        Resource::Monitor(it) => (it.object.up, it.is_left_to_proxies) = (it.is_up(), false),
         Resource::Member(it) => {
             (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None);
             it.object.serves_since = Default::default();

@@ -55,6 +55,8 @@ pub static COLLECTIONS: &[&Collection] = &[
     &lbaas::pools::POOLS,
     &lbaas::members::MEMBERS,
     &lbaas::monitors::MONITORS,
+    &lbaas::policies::POLICIES,
+    &lbaas::rules::RULES,
 ];
 
 /// The method and the path of each endpoint of every collection, with `*` for an id.
@@ -82,7 +84,7 @@ pub fn endpoints() -> Vec<String> {
 }
 
 /// What a project can have in another's tenant.
-pub const GUEST_KINDS: [Kind; 10] = [
+pub const GUEST_KINDS: [Kind; 12] = [
     Kind::Port,
     Kind::Subnet,
     Kind::Rule,
@@ -93,4 +95,6 @@ pub const GUEST_KINDS: [Kind; 10] = [
     Kind::Pool,
     Kind::Member,
     Kind::Monitor,
+    Kind::L7Policy,
+    Kind::L7Rule,
 ];

@@ -1,6 +1,6 @@
 //! A request, checked as far as it can be without any state.
 
-use meshgate_model::TenantId;
+use meshgate_model::{TenantId, proxy::SecretRef};
 use serde_json::{Map, Value};
 
 use super::route::{Item, QuotaRoute, Route};
@@ -10,6 +10,7 @@ use crate::{
     resources::{
         Collection,
         action::{Action, Class},
+        lbaas::tls,
     },
     services::{Asked, Endpoint, Scope, Serve, project_in},
     state::{Key, Kind},
@@ -107,6 +108,21 @@ impl Request {
         let action = item.collection.actions.iter().find(|it| it.class == Class::Statistics)?;
         let route = Route::Action(item.clone(), action, String::new());
         Some(Self { method: Method::Get, ..Self::internal(self.caller.clone(), route) })
+    }
+
+    /// What it names in Barbican, each once. The caller must be allowed to read all of that, before this is written.
+    pub fn secrets(&self) -> Vec<SecretRef> {
+        let of = match &self.route {
+            Route::Collection(of, _) => Some(*of),
+            route => route.owner().map(|it| it.collection),
+        };
+        let mut found = Vec::new();
+        if of.is_some_and(Collection::is_octavias) {
+            self.body.iter().for_each(|(name, value)| tls::secrets_in(name, value, &mut found));
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
     }
 
     /// Whether it is a DELETE.

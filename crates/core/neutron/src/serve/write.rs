@@ -16,11 +16,11 @@ use crate::{
     resources::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
-        groups,
+        groups, lbaas,
     },
     services::{Endpoint, Serve},
     sharing,
-    state::{Common, Kind},
+    state::{Common, Kind, Port},
 };
 
 /// A member's bulk request is given up after this much work. 10,000 ordinary ports take a fifth of it.
@@ -254,6 +254,11 @@ impl Request {
                 "Port {id} cannot be changed via the port API. Change its router or floating IP."
             );
             return Err(Error::conflict("ServicePortInUse", message));
+        }
+        // An admin's deletion has the proxy replaced.
+        let is_replacement = operation == Operation::Delete && self.caller.is_admin();
+        if edit.get(found).is_some_and(|it: &Port| it.object.proxy().is_some()) && !is_replacement {
+            return Err(lbaas::proxies::owned_by_balancer(edit, found));
         }
         Ok(found)
     }

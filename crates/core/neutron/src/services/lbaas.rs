@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Each name that clients use, and the quota that it stands for.
-const QUOTAS: [(&str, &str); 7] = [
+const QUOTAS: [(&str, &str); 9] = [
     ("load_balancer", "load_balancer"),
     ("loadbalancer", "load_balancer"),
     ("listener", "listener"),
@@ -20,10 +20,9 @@ const QUOTAS: [(&str, &str); 7] = [
     ("member", "member"),
     ("health_monitor", "health_monitor"),
     ("healthmonitor", "health_monitor"),
+    ("l7policy", "l7policy"),
+    ("l7rule", "l7rule"),
 ];
-
-/// No project may have any of these.
-const NONE_ALLOWED: [&str; 2] = ["l7policy", "l7rule"];
 
 /// A collection that is always empty.
 macro_rules! empty {
@@ -58,7 +57,6 @@ pub static LBAAS: Service = Service {
         Endpoint::new(Method::Get, "lbaas/quotas/*", Serve::Read(read_quota)),
         Endpoint::new(Method::Put, "lbaas/quotas/*", Serve::Write(Scope::Project, set_quota)),
         Endpoint::new(Method::Delete, "lbaas/quotas/*", Serve::Write(Scope::Project, reset_quota)),
-        empty!("lbaas/l7policies", "l7policies"),
         empty!("lbaas/flavors", "flavors"),
         empty!("lbaas/flavorprofiles", "flavorprofiles"),
         empty!("lbaas/availabilityzones", "availability_zones"),
@@ -69,7 +67,6 @@ pub static LBAAS: Service = Service {
             "availability_zone_capabilities"
         ),
         empty!("octavia/amphorae", "amphorae"),
-        refused("lbaas/l7policies"),
         refused("lbaas/flavors"),
         refused("lbaas/flavorprofiles"),
         refused("lbaas/availabilityzones"),
@@ -78,11 +75,12 @@ pub static LBAAS: Service = Service {
 };
 
 const fn refused(path: &'static str) -> Endpoint {
-    const WHY: &str = "Meshgate balances whole connections, on every host and gateway";
+    const WHY: &str =
+        "Every host and gateway carries a load balancer, and its proxies are spread over the zones";
     Endpoint::new(
         Method::Post,
         path,
-        Serve::Read(|_| Err(unsupported("L7 policies, flavors or availability zones", WHY))),
+        Serve::Read(|_| Err(unsupported("flavors or availability zones", WHY))),
     )
 }
 
@@ -98,8 +96,7 @@ fn providers(_: Asked<'_>) -> Vec<(ObjectRef, Value)> {
 
 fn show(quotas: Quotas) -> Value {
     let limit = |name| quotas.iter().find(|it| it.1 == name).map_or(0, |it| it.2);
-    let limits = QUOTAS.into_iter().map(|(shown, name)| (shown, limit(name)));
-    limits.chain(NONE_ALLOWED.map(|name| (name, 0))).collect()
+    QUOTAS.into_iter().map(|(shown, name)| (shown, limit(name))).collect()
 }
 
 fn defaults(asked: Asked<'_>) -> Result<Response> {
@@ -153,10 +150,7 @@ fn edit_limits(
 
 fn set_quota(edit: &mut Edit<'_>, asked: Asked<'_>) -> Result<Response> {
     edit_limits(edit, asked, |limits| {
-        let fields = asked
-            .body
-            .wrapped("quota")?
-            .only(&[&QUOTAS.map(|it| it.0)[..], &NONE_ALLOWED].concat())?;
+        let fields = asked.body.wrapped("quota")?.only(&QUOTAS.map(|it| it.0))?;
         for (given, name) in QUOTAS.into_iter().filter(|it| fields.get(it.0).is_some()) {
             let limit = fields.optional(given, |it| it.integer_in(-1..=i32::MAX.into()))?;
             limits.retain(|it| it.0 != name);

@@ -83,6 +83,12 @@ pub enum Key {
     MemberIn(Id, IpAddr, u16),
     /// The members with this address on this subnet.
     MemberAt(Id, IpAddr),
+    /// The ports of load balancers' proxies on this host.
+    ProxyOn(model::HostId),
+    /// The hosts that take those.
+    TakesProxies,
+    /// The [parts](super::lbaas::ProxyPart) that have an end.
+    Lingering,
     /// The resources of another project, by that project's own tenant.
     Guest(model::TenantId),
     /// The policies whose target has this tenant.
@@ -144,7 +150,8 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.extend(copy.is_applied.then(|| names(copy.of.to.router)));
         }
         Resource::Bare(it) if let Object::Host(host) = &**it => {
-            keys.extend([Key::named(&host.name), Key::Zone(host.role as u8, digest(&host.zone))])
+            keys.extend([Key::named(&host.name), Key::Zone(host.role as u8, digest(&host.zone))]);
+            keys.extend((host.proxies > 0).then_some(Key::TakesProxies));
         }
         Resource::Bare(it) if let Object::RetiredName(it) = &**it => {
             keys.push(Key::named(&it.name))
@@ -206,9 +213,9 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         }
         Resource::Balancer(it) => keys.extend([it.object.port, it.subnet].map(names)),
         Resource::Listener(listener) => {
-            let model::Listener { balancer, protocol, protocol_port, pool, .. } = listener.object;
+            let model::Listener { balancer, protocol, protocol_port, .. } = listener.object;
             keys.extend([names(balancer), Key::ListenerAt(balancer, protocol, protocol_port)]);
-            keys.extend(pool.map(names));
+            keys.extend(listener.pool().map(names));
         }
         Resource::Pool(pool) => keys.push(names(pool.object.balancer)),
         Resource::Member(member) => {
@@ -221,6 +228,14 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             ));
         }
         Resource::Monitor(monitor) => keys.push(names(monitor.object.pool)),
+        Resource::L7Policy(it) => {
+            keys.extend([it.listener].into_iter().chain(it.pool()).map(names))
+        }
+        Resource::L7Rule(it) => keys.push(names(it.policy)),
+        Resource::ProxyPart(it) => {
+            keys.push(names(it.balancer));
+            keys.extend(it.ends_at.map(|_| Key::Lingering));
+        }
         Resource::Trunk(trunk) => keys.push(names(trunk.parent)),
         Resource::Log(log) => {
             keys.extend([log.object.group, log.object.port].into_iter().flatten().map(names))
@@ -272,6 +287,7 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     let unenforced = port.unenforced.iter().flat_map(|it| &it.groups);
     keys.extend(object.groups.iter().chain(unenforced).map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
+    keys.extend(object.proxy().and(object.binding).map(|it| Key::ProxyOn(it.host.id)));
     keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
     let is_absent = |address| port.others_servers.contains(&NamedServer { address, holder: None });
     let server_key = |it| if is_absent(it) { Key::AbsentServer(it) } else { Key::Server(it) };

@@ -49,6 +49,13 @@ macro_rules! column {
     (sent_if_limited, $variant:ident, set $it:ident, $object:ident) => {
         Ok(())
     };
+    (sent_as_any, $variant:ident, get $it:ident) => {
+        $it.object.clone()
+    };
+    (sent_as_any, $variant:ident, set $it:ident, $object:ident) => {{
+        $it.object = Some($object);
+        Ok(())
+    }};
     (unsent, $variant:ident, get $it:ident) => {
         None
     };
@@ -186,6 +193,9 @@ resources! {
     #[schema(42)] Pool(lbaas::MemberPool): shown, sent, Some(("pool", 2_000));
     #[schema(43)] Member(lbaas::Member): shown, sent, Some(("member", 20_000));
     #[schema(44)] Monitor(lbaas::Monitor): shown, sent, Some(("health_monitor", 2_000));
+    #[schema(1040, must_understand)] L7Policy(lbaas::L7Policy): shown, unsent, Some(("l7policy", 2_000));
+    #[schema(1041, must_understand)] L7Rule(lbaas::L7Rule): shown, unsent, Some(("l7rule", 10_000));
+    #[schema(1042, must_understand)] ProxyPart(lbaas::ProxyPart): hidden, sent_as_any, None;
     #[schema(60)] QosPolicy(super::QosPolicy): shown, sent, None;
     #[schema(61)] QosCopy(super::QosCopy): hidden, sent_as_qos, None;
     #[schema(62)] BandwidthRule(super::BandwidthRule): shown, unsent, None;
@@ -212,6 +222,7 @@ impl Kind {
     /// Whether it is a load balancer, or a part of one.
     pub fn is_octavias(self) -> bool {
         matches!(self, Self::Balancer | Self::Listener | Self::Pool | Self::Member | Self::Monitor)
+            || matches!(self, Self::L7Policy | Self::L7Rule)
     }
 }
 

@@ -207,6 +207,7 @@ impl Resource {
         let lender = match self {
             Self::RuleCopy(it) => Some(it.lender),
             Self::LogCopy(it) => Some(it.lender),
+            Self::ProxyPart(it) => it.guest,
             _ => None,
         };
         self.guest().or(lender).or(self.source().map(|it| it.tenant))

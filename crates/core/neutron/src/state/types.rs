@@ -325,7 +325,7 @@ impl Port {
 
     /// Whether it should have NAT ranges. A guest may run on without a binding, and be bound again.
     pub(crate) fn needs_ranges(&self) -> bool {
-        self.has_any_binding()
+        self.has_any_binding() && self.object.proxy().is_none()
             || self.object.detail.as_ref().is_some_and(|it| !it.ranges.is_empty())
     }
 

@@ -7,9 +7,10 @@ use serde_json::{Value, json};
 use crate::harness::{Api, text};
 
 /// These repeat another resource's attributes, or are statuses. They change without a new revision.
-const BORROWED: [&str; 7] = [
+const BORROWED: [&str; 8] = [
     "operating_status",
     "port_details",
+    "provisioning_status",
     "pvlan_type",
     "qos_network_policy_id",
     "router:external",

@@ -111,19 +111,13 @@ fn what_the_datapath_would_not_do_is_refused() {
     let listener = format!("PUT lbaas/listeners/{}", text(&balancer["listeners"][0]["id"]));
     let (add, pool) = (format!("POST {pool}/members"), format!("PUT {pool}"));
     for (line, body, words) in [
-        (
-            &listener,
-            json!({"listener": {"insert_headers": {"X-Forwarded-For": "true"}}}),
-            "insert_headers",
-        ),
         (&listener, json!({"listener": {"timeout_client_data": 86_400_000}}), "keepalives"),
         (
             &pool,
             json!({"pool": {"lb_algorithm": "LEAST_CONNECTIONS", "session_persistence": {"type": "SOURCE_IP"}}}),
             "LEAST_CONNECTIONS",
         ),
-        (&pool, json!({"pool": {"session_persistence": {"type": "HTTP_COOKIE"}}}), "HTTP_COOKIE"),
-        (&pool, json!({"pool": {"tls_enabled": true}}), "tls_enabled"),
+        (&pool, json!({"pool": {"tls_enabled": true}}), "meshgate proxies"),
         (&add, json!({"member": {"address": "172.16.0.1", "protocol_port": 80}}), "fixed IP"),
         (&add, json!({"member": member(2)}), "VIP"),
     ] {

@@ -6,9 +6,9 @@ use std::{
     net::Ipv4Addr,
 };
 
-use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId};
+use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId, proxy::ProxyReport};
 use meshgate_neutron::{
-    Agent, ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant,
+    Agent, ClaimError, Claims, Cloud, Fitness, ProxyHost, PublicSubnet, Quotas, Tenant,
     state::{Key, Port},
 };
 
@@ -28,6 +28,8 @@ pub struct Memory {
     /// Those of `host-1`. Only that and `host-2` are connected.
     pub physical_networks: Vec<(String, String)>,
     pub addresses: Addresses,
+    pub proxy_hosts: Vec<ProxyHost>,
+    pub reports: BTreeMap<ObjectRef, ProxyReport>,
     draws: Cell<u128>,
 }
 
@@ -36,6 +38,17 @@ impl Memory {
         self.catalog.update(self.tenants.get(&tenant.id()), &tenant);
         self.tied.extend((tenant.has_ties() || tenant.concerns_all()).then_some(tenant.id()));
         self.tenants.insert(tenant.id(), tenant);
+    }
+
+    /// Lets one more host take proxies for each of these zones, from `host-11` up.
+    #[allow(dead_code, reason = "the example that shares this file has no proxies")]
+    pub fn mark(&mut self, zones: &[&str]) {
+        for zone in zones {
+            let name = format!("host-{}", 11 + self.proxy_hosts.len());
+            let host = meshgate_neutron::Site::host(self, &name).unwrap();
+            let (zone, fitness) = (zone.to_string(), Fitness::Ready);
+            self.proxy_hosts.push(ProxyHost { host, name, zone, capacity: 100, load: 0, fitness });
+        }
     }
 
     fn tied(&self) -> impl Iterator<Item = &Tenant> {
@@ -76,6 +89,23 @@ impl meshgate_neutron::Site for Memory {
 
     fn is_active(&self, _: ObjectRef, _: &Port) -> bool {
         true
+    }
+
+    /// Only the edited tenant's proxies count.
+    fn proxy_hosts(&self, edited: &Tenant) -> Vec<ProxyHost> {
+        let load = |it: &ProxyHost| edited.ids(Key::ProxyOn(it.host.id)).count() as u32;
+        self.proxy_hosts.iter().map(|it| ProxyHost { load: load(it), ..it.clone() }).collect()
+    }
+
+    fn proxy_fitness(&self, host: HostId) -> Fitness {
+        self.proxy_hosts
+            .iter()
+            .find(|it| it.host.id == host)
+            .map_or(Fitness::Ready, |it| it.fitness)
+    }
+
+    fn proxy_report(&self, _: HostId, port: ObjectRef) -> Option<&ProxyReport> {
+        self.reports.get(&port)
     }
 
     fn format(&self) -> Format {

@@ -2,23 +2,24 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use meshgate_model::{Id, Remote};
+use meshgate_model::{Id, Object, Remote};
 use meshgate_neutron::{
     Tenant,
     state::{
         AddressCopy, AddressGroup, FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy,
         Port, PortForwarding, Router, Rule, RuleCopy, Subnet, SubnetPool, Trunk,
-        lbaas::{Balancer, Member},
+        lbaas::{Balancer, Listener, Member, ProxyPart},
     },
 };
 
 use crate::cloud::{Addresses, Memory};
 
-pub fn check(tenant: &Tenant, addresses: &Addresses) {
+pub fn check(before: &Tenant, tenant: &Tenant, addresses: &Addresses) {
     check_layout(tenant);
-    check_ports(tenant);
+    check_ports(before, tenant);
     check_trunks(tenant);
     check_balancers(tenant);
+    check_proxies(tenant);
     assert_eq!(meshgate_neutron::mending::leftovers(tenant), []);
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
@@ -60,8 +61,60 @@ fn check_balancers(tenant: &Tenant) {
     assert!(members().filter_map(|it| it.object.port).all(|it| tenant.get::<Port>(it).is_some()));
     for (id, Port { object, .. }) in tenant.all() {
         let mut own = members().filter(|it| it.object.port == Some(id)).peekable();
-        assert_eq!(object.detail.as_ref().unwrap().is_member, own.peek().is_some());
+        assert_eq!(
+            object.detail.as_ref().unwrap().is_member,
+            own.peek().is_some() || object.proxy().is_some()
+        );
         assert!(own.all(|it| object.fixed_ips.iter().any(|ip| ip.address == it.object.address)));
+    }
+}
+
+/// A listener leads to just its balancer's proxies, and each server of theirs leads to its member, for them alone.
+fn check_proxies(tenant: &Tenant) {
+    let parts = || tenant.all::<ProxyPart>().map(|(_, it)| it.object.as_ref().unwrap());
+    let members_of = |pool| {
+        let members =
+            parts().filter_map(|it| if let Object::Member(it) = it { Some(it) } else { None });
+        Vec::from_iter(members.filter(|it| Some(it.pool) == pool))
+    };
+    let proxies_of = |balancer| {
+        let ports = tenant
+            .all::<Port>()
+            .filter(move |it| it.1.object.proxy().is_some_and(|it| it.balancer == balancer));
+        BTreeSet::from_iter(ports.map(|it| it.0))
+    };
+    assert!(tenant.all::<ProxyPart>().all(|it| !proxies_of(it.1.balancer).is_empty()));
+    for (_, Listener { object, .. }) in tenant.all::<Listener>().filter(|it| it.1.proxied.is_some())
+    {
+        let reached = BTreeSet::from_iter(members_of(object.pool).iter().filter_map(|it| it.port));
+        assert!(!reached.is_empty() && reached == proxies_of(object.balancer));
+    }
+    for (_, Port { object: port, .. }) in tenant.all() {
+        let Some(proxy) = port.proxy() else { continue };
+        assert!(port.up && port.port_security && port.binding.is_some() && !port.is_stateless);
+        assert!(
+            port.groups[..] == [proxy.balancer] && port.detail.as_ref().unwrap().ranges.is_empty()
+        );
+        for server in proxy.backends.iter().flat_map(|it| &it.servers) {
+            let member = &tenant.get::<Member>(server.member).unwrap().object;
+            let way = parts().find_map(|it| match it {
+                Object::Listener(it)
+                    if (it.balancer, it.protocol_port) == (proxy.balancer, server.via.port()) =>
+                {
+                    Some(it)
+                }
+                _ => None,
+            });
+            let (way, [end]) = (way.unwrap(), &members_of(way.unwrap().pool)[..]) else {
+                panic!("{way:?}")
+            };
+            assert_eq!(
+                (end.port, end.address, end.protocol_port),
+                (member.port, member.address, member.protocol_port)
+            );
+            assert!(port.fixed_ips.iter().any(|it| way.allowed.contains(&it.address.into())));
+            assert!(way.allowed.len() <= 2 * proxies_of(proxy.balancer).len());
+        }
     }
 }
 
@@ -153,9 +206,9 @@ fn check_layout(tenant: &Tenant) {
     }
 }
 
-fn check_ports(tenant: &Tenant) {
+fn check_ports(before: &Tenant, tenant: &Tenant) {
     let (mut macs, mut ips) = (BTreeSet::new(), BTreeSet::new());
-    for (_, port @ Port { object, .. }) in tenant.all() {
+    for (own, port @ Port { object, .. }) in tenant.all() {
         let network = tenant.get::<Network>(object.network).unwrap();
         assert_eq!(network.external, network.uplink.is_some());
         assert!(macs.insert((object.network, object.mac)));
@@ -164,7 +217,7 @@ fn check_ports(tenant: &Tenant) {
             assert!(subnet.object.network == object.network && subnet.admits(ip.address));
             assert!(ips.insert((object.network, ip.address)));
         }
-        assert!(object.groups.iter().all(|&id| is_group(tenant, id)));
+        assert!(object.proxy().is_some() || object.groups.iter().all(|&id| is_group(tenant, id)));
         assert!(object.port_security || object.groups.is_empty());
         assert_eq!(
             object.binding.is_none(),
@@ -187,7 +240,14 @@ fn check_ports(tenant: &Tenant) {
         // A router with static routes may translate for a port beyond its own subnets.
         let serves_afar = |id| {
             let router = &tenant.get::<Router>(id).unwrap().object;
-            router.external && router.snat && !router.routes.is_empty()
+            // Removing the last route writes no port. Such a range goes when its port's binding or addresses change.
+            let is_left = |old: &Port| {
+                (&old.object.fixed_ips, old.object.binding) == (&object.fixed_ips, object.binding)
+                    && !before.snat_routers(old).contains(&id)
+                    && old.object.detail.as_ref().unwrap().ranges.iter().any(|it| it.router == id)
+            };
+            let may_serve = !router.routes.is_empty() || before.get(own).is_some_and(is_left);
+            router.external && router.snat && may_serve
         };
         assert!(
             ranged.iter().all(|&id| tenant.snat_routers(port).contains(&id) || serves_afar(id))

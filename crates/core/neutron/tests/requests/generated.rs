@@ -137,6 +137,7 @@ pub fn ids_in(text: &str) -> BTreeSet<ObjectRef> {
 /// Returns the templates that succeeded at least once.
 fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static str> {
     let mut api = Api::new();
+    api.cloud.mark(&["a", "b"]);
     let public = ids_in(&api.get("networks").to_string());
     let mut generator =
         Generator { random: StdRng::seed_from_u64(seed), shares, ids: BTreeMap::new() };
@@ -272,6 +273,7 @@ fn after_any_requests_the_answers_agree_with_each_other_and_all_can_be_deleted()
     let posts = Vec::from_iter(templates.iter().filter(|it| it.starts_with("POST")));
     for seed in 0..AUDITED_SEEDS {
         let (mut api, random) = (Api::new(), StdRng::seed_from_u64(seed));
+        api.cloud.mark(&["a", "b"]);
         let mut generator = Generator { random, shares: true, ids: BTreeMap::new() };
         for project in ["alice", "bob"] {
             generator.furnish(api.sign_in(project), project);

@@ -2,8 +2,10 @@
 
 use meshgate_model::{self as model, Change, Epoch, ObjectRef, TenantId};
 use meshgate_neutron::{
-    Caller, Catalog, Cloud, Draft, Edit, Request, Response, Role, Tenant, mending, read, sharing,
+    Caller, Catalog, Cloud, Draft, Edit, Request, Response, Role, Site, Tenant, due_proxies,
+    mending, read, sharing,
     state::{FloatingIp, Key, Kind, Port},
+    tend_proxies,
 };
 use serde_json::{Value, json};
 
@@ -108,6 +110,20 @@ impl Api {
         response
     }
 
+    /// One round of a server's upkeep of proxies. Returns whether that changed anything.
+    pub fn tend_proxies(&mut self) -> bool {
+        self.change = None;
+        for tenant in self.cloud.tenants() {
+            for id in due_proxies(&tenant, &self.cloud.proxy_hosts(&tenant), &self.cloud) {
+                self.edit(tenant.id(), id, |draft, cloud, claims| {
+                    let done = draft.attempt(cloud, claims, |edit| tend_proxies(edit, id));
+                    done.map_or_else(Response::from, |()| Response::empty(204))
+                });
+            }
+        }
+        self.change.is_some()
+    }
+
     /// Returns whether that changed anything.
     fn refresh_copies(&mut self) -> bool {
         let needs = |tenant: &Tenant| -> Vec<_> {
@@ -154,9 +170,10 @@ impl Api {
         let (written, change) = draft.finish();
         if let Some(change) = &change {
             assert!(response.is_success(), "a refused request changed something: {request:?}");
+            let before = stored.clone();
             stored.apply(change).unwrap();
             assert!(stored == written, "the change does not rebuild the tenant: {request:?}");
-            consistency::check(&stored, &addresses);
+            consistency::check(&before, &stored, &addresses);
             self.cloud.save(stored);
             self.cloud.addresses = addresses;
         }

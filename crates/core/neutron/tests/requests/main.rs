@@ -33,3 +33,4 @@ mod services;
 mod sharing;
 mod standard;
 mod trunks;
+mod web_balancers;

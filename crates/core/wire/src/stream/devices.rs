@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meshgate_model::{HostId, Id, ObjectRef, Version};
+pub use meshgate_model::proxy::ProxyReport;
+use meshgate_model::{HostId, ObjectRef, Version};
 use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
 use super::{put_message, take_message};
@@ -105,27 +106,6 @@ impl Starts {
         }
         Vec::from_iter(self.last.values().filter_map(|(_, device)| *device)).into()
     }
-}
-
-/// What a host says of one load balancer's proxy.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown)]
-pub struct ProxyReport {
-    /// Its port.
-    #[schema(1)]
-    pub port: ObjectRef,
-    /// The [version](meshgate_model::proxy::Proxy::version) by which it serves every new connection. Zero while it serves none.
-    #[schema(2)]
-    pub serves: Version,
-    /// A version that it has failed to serve, and why. It goes on trying.
-    #[schema(3)]
-    pub failure: Option<(Version, String)>,
-    /// The members that fail their checks, sorted.
-    #[schema(4)]
-    pub failing: Vec<Id>,
-    /// The members whose first check has yet to end, sorted. The others of that version pass, if they have a monitor.
-    #[schema(5)]
-    pub unchecked: Vec<Id>,
 }
 
 /// All the devices of one host, sorted by port. A clone is cheap.

@@ -257,6 +257,19 @@ impl<'a> Batch<'a> {
                 }
                 Ok(Response::empty(204))
             }
+            Work::TendProxies(_) => {
+                let hosts = context.view.proxy_hosts(Some(draft.tenant()));
+                for id in meshgate_neutron::due_proxies(draft.tenant(), &hosts, context) {
+                    // One that is refused, as for lack of an address, is tried again in the next round.
+                    let _ = draft.attempt(context, addresses, |edit| {
+                        meshgate_neutron::tend_proxies(edit, id)
+                    });
+                    if draft.touched().len() >= UPKEEP_RECORDS {
+                        break;
+                    }
+                }
+                Ok(Response::empty(204))
+            }
             Work::Mend(_) => {
                 for (id, network) in context.view.wrongly_marked(draft.tenant()) {
                     let _ = draft.attempt(context, addresses, |edit| {

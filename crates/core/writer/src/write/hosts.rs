@@ -164,8 +164,10 @@ fn not_enrolled(name: &str) -> Error {
 }
 
 pub(super) fn change(edit: &mut Edit<'_>, change: &HostChange) -> Result<Response, Error> {
-    if change.names.is_empty() || change.zone.is_none() && change.drained.is_none() {
-        return Err(Error::bad_request("Give 'names', and 'zone' or 'drained'."));
+    if change.names.is_empty()
+        || change.zone.is_none() && change.drained.is_none() && change.proxies.is_none()
+    {
+        return Err(Error::bad_request("Give 'names', and 'zone', 'drained' or 'proxies'."));
     }
     for name in &change.names {
         let (id, known) = host_named(edit, name).ok_or_else(|| not_enrolled(name))?;
@@ -174,9 +176,17 @@ pub(super) fn change(edit: &mut Edit<'_>, change: &HostChange) -> Result<Respons
                 format!("{name} is not a gateway. To empty a host, see `meshgate evacuate`.");
             return Err(Error::bad_request(message));
         }
+        if change.proxies.is_some() && known.role != HostRole::Host {
+            return Err(Error::bad_request(format!("{name} is a gateway, and runs no proxies.")));
+        }
+        let proxies = change.proxies.unwrap_or(known.proxies);
         let zone = change.zone.as_ref().unwrap_or(&known.zone).clone();
-        let host =
-            Host { zone, is_drained: change.drained.unwrap_or(known.is_drained), ..known.clone() };
+        let host = Host {
+            zone,
+            proxies,
+            is_drained: change.drained.unwrap_or(known.is_drained),
+            ..known.clone()
+        };
         check(&host)?;
         if host != *known {
             edit.put(Id(id.0), Object::Host(host));

@@ -57,6 +57,8 @@ pub enum Work {
     Rebind(TenantId),
     /// [Mends](meshgate_neutron::mending) the records that are not as they should be.
     Mend(TenantId),
+    /// Replaces load balancers' proxies that are on unfit hosts, and adds those that they lack.
+    TendProxies(TenantId),
     /// Ends a port's prepared move of this generation, as the hosts say that it went.
     EndMove(ObjectRef, Generation),
     /// Brings a tenant's copy of another's group or floating IP up to date.
@@ -93,6 +95,7 @@ impl Work {
             Self::Reclaim(tenant)
             | Self::Rebind(tenant)
             | Self::Mend(tenant)
+            | Self::TendProxies(tenant)
             | Self::Refresh(tenant, _)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,

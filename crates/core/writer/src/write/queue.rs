@@ -374,6 +374,7 @@ impl<T> WriteQueue<T> {
                     Work::Reclaim(_)
                         | Work::Rebind(_)
                         | Work::Mend(_)
+                        | Work::TendProxies(_)
                         | Work::Refresh(..)
                         | Work::EndMove(..)
                         | Work::Rotate(..)

@@ -21,6 +21,7 @@ const PURE_LIBRARIES: &[&str] = &[
     "jiff",
     "multiversion",
     "percent-encoding",
+    "regex-syntax",
     "polyval",
     "proc-macro2",
     "quote",

@@ -252,6 +252,7 @@ impl Follower {
         lost.into_iter()
             .chain(reclaims)
             .chain(rotations)
+            .chain(self.cache.proxy_upkeep(super::unix_seconds()))
             .for_each(|write| self.engine.write_unattended(write));
         self.engine.metrics.name_awaited(self.cache.rotation_awaits());
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());

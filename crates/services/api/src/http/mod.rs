@@ -42,6 +42,7 @@ use crate::{
     Args,
     audit::Audit,
     background::Background,
+    barbican::Barbican,
     engine::Engine,
     gate::Gate,
     identity::Identity,
@@ -60,6 +61,7 @@ const STRANGERS_BYTES: usize = 64 << 20;
 pub struct Server {
     args: Args,
     identity: Identity,
+    barbican: Option<Arc<Barbican>>,
     engine: Arc<Engine>,
     links: Arc<Links>,
     audit: Arc<Audit>,
@@ -82,6 +84,7 @@ impl Server {
     pub fn new(
         args: Args,
         identity: Identity,
+        barbican: Option<Arc<Barbican>>,
         engine: Arc<Engine>,
         links: Arc<Links>,
         audit: Arc<Audit>,
@@ -99,6 +102,7 @@ impl Server {
             last_surveys: Gate::new(statistics::MAX_LAST_SURVEYS),
             args,
             identity,
+            barbican,
             engine,
             links,
             audit,

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     extract::{Request, State},
-    http::Uri,
+    http::{Uri, request::Parts},
     routing::{any, get},
 };
-use meshgate_neutron::Error;
+use meshgate_model::proxy::SecretRef;
+use meshgate_neutron::{Caller, Error};
 use serde_json::{Value, json};
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     discovery::Root,
     networking::{self, Mount},
 };
+use crate::identity::Credentials;
 
 /// What follows the server's own URL in the catalog.
 pub const PATH: &str = "/load-balancer";
@@ -58,6 +60,23 @@ async fn handle(server: State<Arc<Server>>, mut request: Request) -> Reply {
         response.body = fault.to_string().into();
     }
     reply
+}
+
+/// Refuses a write that names anything in Barbican which its caller cannot read, or a proxy could not use.
+pub async fn admit_secrets(
+    server: &Server,
+    parts: &Parts,
+    caller: &Caller,
+    secrets: Vec<SecretRef>,
+) -> Result<(), Error> {
+    if secrets.is_empty() {
+        return Ok(());
+    }
+    let message = "This provider does not support certificates until the operator gives the API servers a --barbican-url.";
+    let barbican = server.barbican.as_ref();
+    let barbican =
+        barbican.ok_or_else(|| Error::new(501, "ProviderUnsupportedOptionError", message))?;
+    barbican.admit(secrets, &caller.project, Credentials::token_of(parts)).await
 }
 
 fn inner_uri(path: &str) -> Option<(Mount, Uri)> {

@@ -55,7 +55,7 @@ pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
 }
 
 /// `url` may end in `/v3` or not.
-pub(super) fn tokens_url(url: &str) -> String {
+pub fn tokens_url(url: &str) -> String {
     format!("{}/v3/auth/tokens", url.trim_end_matches('/').trim_end_matches("/v3"))
 }
 

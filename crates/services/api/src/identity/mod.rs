@@ -15,7 +15,7 @@ use axum::http::{header, request::Parts};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use keystone::Keystone;
-pub use keystone::openstack_client;
+pub use keystone::{openstack_client, tokens_url};
 pub use logins::{Attempt, Logins};
 use meshgate_neutron::{Caller, Error, Role};
 pub use password::hash_password;
@@ -98,6 +98,11 @@ pub enum Credentials<'a> {
 }
 
 impl<'a> Credentials<'a> {
+    /// The token of a request that has one.
+    pub fn token_of(parts: &'a Parts) -> Option<&'a str> {
+        if let Self::Token(it) = Self::of(parts)? { Some(it.token) } else { None }
+    }
+
     /// A token comes first: a proxy in front may have asked for a password of its own.
     pub fn of(parts: &'a Parts) -> Option<Self> {
         let text = |name: &str| parts.headers.get(name)?.to_str().ok().filter(|it| !it.is_empty());

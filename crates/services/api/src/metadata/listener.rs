@@ -16,7 +16,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use super::{Caller, MetadataArgs, Nova, Service};
-use crate::{engine::Engine, http};
+use crate::{barbican::Barbican, engine::Engine, http};
 
 /// A host needs one. An address may have no more than are still free.
 const MAX_CONNECTIONS: usize = 16_384;
@@ -36,13 +36,12 @@ pub fn listen(
     args: &MetadataArgs,
     credentials: &Credentials,
     engine: Arc<Engine>,
+    barbican: Option<Arc<Barbican>>,
 ) -> anyhow::Result<Option<impl Future<Output = anyhow::Result<()>> + use<>>> {
-    let (Some(address), Some(url), Some(secret)) =
-        (args.metadata_listen, &args.nova_metadata_url, &args.nova_metadata_secret)
-    else {
-        return Ok(None);
-    };
-    let service = Service { engine, nova: Nova::new(url.clone(), secret)? };
+    let Some(address) = args.metadata_listen else { return Ok(None) };
+    let nova = args.nova_metadata_url.clone().zip(args.nova_metadata_secret.as_ref());
+    let nova = nova.map(|(url, secret)| Nova::new(url, secret)).transpose()?;
+    let service = Service { engine, nova, barbican };
     let cannot = || format!("cannot listen on {address}; choose another --metadata-listen");
     let listener = http::listen(http::bind(address).with_context(cannot)?).with_context(cannot)?;
     Ok(Some(accept(listener, credentials.server_config().into(), service.into())))

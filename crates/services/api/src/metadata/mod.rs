@@ -1,4 +1,4 @@
-//! Fetches a guest's metadata from Nova for the host that it runs on, and for no other.
+//! Fetches a guest's metadata from Nova for the host that it runs on, and for no other. A load balancer's proxy gets its TLS keys in the same way.
 //!
 //! Nova's signature never expires, so neither it nor its secret ever goes to a host.
 
@@ -16,31 +16,40 @@ use axum::{
     http::{HeaderMap, Request, StatusCode},
     response::{IntoResponse, Response},
 };
-use meshgate_model::ObjectRef;
-use meshgate_neutron::state::Port;
+use meshgate_model::{ObjectRef, proxy::SecretRef};
+use meshgate_neutron::{Tenant, state::Port};
 use meshgate_wire::proxy::metadata::{
     ASK_ANOTHER_HEADER, MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
 };
+use meshgate_wire::proxy::secrets;
 
-pub use self::listener::listen;
 use self::nova::{Instance, Nova};
-use crate::engine::Engine;
+pub use self::{listener::listen, nova::parse_url};
+use crate::{BarbicanArgs, barbican::Barbican, engine::Engine};
 
 /// The metadata service. Give every API server the same Nova and secret.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Metadata")]
+#[command(group(clap::ArgGroup::new("sources").multiple(true).args(["nova_metadata_url", "barbican_url"])))]
 pub struct MetadataArgs {
-    /// Take requests for metadata from the hosts' proxies on this address
-    #[arg(long, value_name = "ADDR")]
-    #[arg(requires = "nova_metadata_url", requires = "nova_metadata_secret")]
+    /// Take the hosts' requests for metadata and for TLS keys on this address
+    #[arg(long, value_name = "ADDR", requires = "sources")]
     pub metadata_listen: Option<SocketAddr>,
     /// Nova's metadata API: http://nova:8775
-    #[arg(long, value_name = "URL", requires = "metadata_listen")]
+    #[arg(
+        long,
+        value_name = "URL",
+        requires = "metadata_listen",
+        requires = "nova_metadata_secret"
+    )]
     #[arg(value_parser = nova::parse_url)]
     pub nova_metadata_url: Option<reqwest::Url>,
     /// A file with Nova's metadata_proxy_shared_secret
-    #[arg(long, value_name = "FILE", requires = "metadata_listen")]
+    #[arg(long, value_name = "FILE", requires = "nova_metadata_url")]
     pub nova_metadata_secret: Option<PathBuf>,
+    /// Where TLS keys come from.
+    #[command(flatten)]
+    pub barbican: BarbicanArgs,
 }
 
 /// What a host's certificate says.
@@ -56,6 +65,13 @@ type Refusal = (StatusCode, &'static str);
 const NOT_THERE: Refusal =
     (StatusCode::MISDIRECTED_REQUEST, "That server has no such port on this host.\n");
 
+const NO_SECRET: Refusal = (
+    StatusCode::MISDIRECTED_REQUEST,
+    "That server has no proxy on this host with that key, or has no --barbican-url.\n",
+);
+
+const NO_NOVA: Refusal = (StatusCode::NOT_FOUND, "That server has no --nova-metadata-url.\n");
+
 /// Another server may have a newer copy of the store, a way to Nova, or the right secret.
 fn ask_another(refusal: impl IntoResponse) -> Response {
     ([(ASK_ANOTHER_HEADER, "yes")], refusal).into_response()
@@ -63,11 +79,28 @@ fn ask_another(refusal: impl IntoResponse) -> Response {
 
 struct Service {
     engine: Arc<Engine>,
-    nova: Nova,
+    nova: Option<Nova>,
+    barbican: Option<Arc<Barbican>>,
 }
 
 impl Service {
     async fn answer(&self, caller: &Caller, request: Request<Body>) -> Result<Response, Refusal> {
+        if let Some(name) = request.headers().get(secrets::SECRET_HEADER) {
+            let wanted = self.find_secret(caller, request.headers(), name.as_bytes());
+            return Ok(match wanted.zip(self.barbican.as_ref()) {
+                Some(((secret, project), barbican)) => {
+                    match barbican.read(secret, &project).await {
+                        Ok(pem) => pem.into_response(),
+                        Err(it) if it.status < 500 => {
+                            (StatusCode::NOT_FOUND, it.message).into_response()
+                        }
+                        Err(it) => ask_another((StatusCode::SERVICE_UNAVAILABLE, it.message)),
+                    }
+                }
+                None => ask_another(NO_SECRET),
+            });
+        }
+        let Some(nova) = &self.nova else { return Ok(ask_another(NO_NOVA)) };
         let instance = match self.identify(caller, request.headers()) {
             Ok(instance) => instance,
             Err(refusal) => return Ok(ask_another(refusal)),
@@ -78,22 +111,45 @@ impl Service {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, MAX_REQUEST_BYTES).await;
         let body = body.or(Err((StatusCode::PAYLOAD_TOO_LARGE, "The body is too long.\n")))?;
-        self.nova.ask(&instance, Request::from_parts(head, body)).await
+        nova.ask(&instance, Request::from_parts(head, body)).await
     }
 
-    /// It goes by this server's own copy of the store, and so works while the store is down.
+    /// The port that a request names, if that is on the caller's host. It goes by this server's own copy of the
+    /// store, and so works while the store is down.
+    fn own_port(&self, caller: &Caller, headers: &HeaderMap) -> Option<(Tenant, ObjectRef)> {
+        let view = self.engine.latest().filter(|view| view.is_open())?;
+        let host = view.host(&caller.name);
+        let (host, _) = host.filter(|_| caller.retirements >= view.retirements(&caller.name))?;
+        let id = ObjectRef::from_uuid(headers.get(PORT_HEADER)?.to_str().ok()?.parse().ok()?)?;
+        let tenant = view.tenant(id.tenant)?;
+        // A guest runs on the host of its prepared binding for a moment before the store knows.
+        tenant
+            .get::<Port>(id.id)?
+            .object
+            .placed_on()
+            .any(|on| on == host)
+            .then(|| (tenant.clone(), id))
+    }
+
+    /// The secret of this `name` and its project, if the proxy on that port uses it.
+    fn find_secret(
+        &self,
+        caller: &Caller,
+        headers: &HeaderMap,
+        name: &[u8],
+    ) -> Option<(SecretRef, String)> {
+        let (tenant, ObjectRef { id, .. }) = self.own_port(caller, headers)?;
+        let mut used = tenant.get::<Port>(id)?.object.proxy()?.secrets();
+        Some((
+            used.find(|&it| secrets::name(it).as_bytes() == name)?,
+            tenant.project_of(id).to_owned(),
+        ))
+    }
+
     fn identify(&self, caller: &Caller, headers: &HeaderMap) -> Result<Instance, Refusal> {
         let header = |name| headers.get(name)?.to_str().ok();
-        let view = self.engine.latest().filter(|view| view.is_open()).ok_or(NOT_THERE)?;
-        let host = view.host(&caller.name);
-        let host = host.filter(|_| caller.retirements >= view.retirements(&caller.name));
-        let id = header(PORT_HEADER).and_then(|it| ObjectRef::from_uuid(it.parse().ok()?));
-        let ((host, _), id) = host.zip(id).ok_or(NOT_THERE)?;
-        let tenant = view.tenant(id.tenant).ok_or(NOT_THERE)?;
-        // A guest runs on the host of its prepared binding for a moment before the store knows.
-        let port =
-            tenant.get::<Port>(id.id).filter(|it| it.object.placed_on().any(|on| on == host));
-        let port = port.ok_or(NOT_THERE)?;
+        let (tenant, id) = self.own_port(caller, headers).ok_or(NOT_THERE)?;
+        let port = tenant.get::<Port>(id.id).ok_or(NOT_THERE)?;
         // Only the host knows who asks. This copy may be older or newer than that guest.
         let server = header(SERVER_HEADER).and_then(|it| it.parse().ok());
         let parent = port.object.as_subport().and_then(|it| tenant.get::<Port>(it.parent));

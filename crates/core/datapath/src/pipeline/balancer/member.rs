@@ -353,11 +353,13 @@ fn check_new(
     if may_be_outsides { check_as_outside() } else { check_rules(view, served, (flow.peer, key)) }
 }
 
-/// Whether a member sees the client's own address. A VM cannot be called from an address that it has itself.
+/// Whether a member sees the client's own address, as a proxy does under any provider. A VM cannot be called from an address that it has itself.
 fn sees_client(view: &View, balancer: &Balancer, port: Id, (client, key): (Id, &FlowKey)) -> bool {
     let owner =
         || view.tenant.ports.with_address(view.tenant.ports.get(port)?.network(), key.source);
-    balancer.keeps_source && client != port && owner().is_none_or(|it| it.id() != port)
+    (balancer.keeps_source || view.port.proxy().is_some())
+        && client != port
+        && owner().is_none_or(|it| it.id() != port)
 }
 
 /// The ingress rules of a member's port, for a client's port and tuple.
@@ -366,7 +368,10 @@ fn check_rules(
     (service, member, port): (Service, &Member, PortEntry),
     (client, key): (Id, &FlowKey),
 ) -> Result<(), DropReason> {
-    let (address, groups) = match sees_client(view, service.balancer, port.id(), (client, key)) {
+    // A proxy's rules admit only the VIP, so that no client can go round the listener.
+    let is_judged = service.balancer.keeps_source
+        && sees_client(view, service.balancer, port.id(), (client, key));
+    let (address, groups) = match is_judged {
         true => (key.source, view.tenant.groups_of(port.id(), client, key.source)),
         false => (vip_for(service.balancer, key)?, groups_of(view, service.balancer).into()),
     };

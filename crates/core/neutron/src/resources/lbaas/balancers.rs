@@ -28,7 +28,7 @@ pub const PROVIDERS: [(&str, &str, bool); 4] = [
 ];
 
 /// The `device_owner` of a VIP's port.
-const OWNER: &str = "Octavia";
+pub(super) const OWNER: &str = "Octavia";
 
 /// The attributes that ask for a VIP's subnet and address, and the same for an additional VIP or a port.
 const FIRST_WISH: [&str; 2] = ["vip_subnet_id", "vip_address"];
@@ -67,12 +67,9 @@ pub static BALANCERS: Collection = Collection {
         Action::new(Method::Get, "status", Run::Show(status::tree)),
         Action::new(Method::Get, "statuses", Run::Show(status::tree)),
         status::STATISTICS,
-        Action::new(
-            Method::Put,
-            "failover",
-            Run::Write(|_, _, _| Err(unsupported("failover", NO_APPLIANCE))),
-        )
-        .ignoring_body(),
+        Action::new(Method::Put, "failover", Run::Write(fail_over))
+            .ignoring_body()
+            .admin_only("A failover"),
     ],
     extensions: &[],
     since: Format::THIRD,
@@ -278,6 +275,12 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     Ok(())
 }
 
+/// Has all its proxies made anew. Nothing else of it is on any one machine.
+fn fail_over(edit: &mut Edit<'_>, id: Id, _: Arguments<'_>) -> Result<Response> {
+    children(edit, id, Kind::Port).into_iter().for_each(|it| edit.remove(it));
+    Ok(Response::empty(202))
+}
+
 fn delete_all(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
     delete_with_parts(edit, id, given.caller).map(|()| Response::empty(204))
 }
@@ -305,7 +308,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "operating_status": status::of_balancer(view, id),
         "pools": references(view, children(tenant, id, Kind::Pool)),
         "provider": provider,
-        "provisioning_status": status::ACTIVE,
+        "provisioning_status": status::provisioning(view, id),
         "vip_address": object.address,
         "vip_network_id": network.map(|it| tenant.uuid(it)),
         "vip_port_id": tenant.uuid(object.port),

@@ -4,11 +4,17 @@ use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    NEEDS_PROXY, TCP, UDP, assign_or, assign_up, balancers::BALANCERS, guests, parent, part,
-    pools::POOLS, references, require_unused, status, unsupported, word,
+    TCP, UDP, assign_or, assign_up,
+    balancers::BALANCERS,
+    children,
+    content::{self, TERMINATED},
+    create_parts, guests, parent, part,
+    policies::{self, POLICIES},
+    pools::{self, POOLS},
+    proxies, references, status, unsupported, word,
 };
 use crate::{
-    Caller, Edit, Error, Request,
+    Caller, Edit, Error,
     http::{Field, Fields, Result},
     resources::{Call, Collection, View},
     state::{
@@ -32,7 +38,6 @@ const TIMEOUTS: [(&str, u32); 4] = [
 const MAX_TIMEOUT_MS: u32 = 7_440_000;
 
 const EDITABLE: &[&str] = &[
-    // The first twelve need a proxy.
     "default_tls_container_ref",
     "sni_container_refs",
     "insert_headers",
@@ -56,7 +61,6 @@ const EDITABLE: &[&str] = &[
     TIMEOUTS[2].0,
     TIMEOUTS[3].0,
 ];
-const FOR_PROXY: &[&str] = EDITABLE.split_at(12).0;
 
 pub static LISTENERS: Collection = Collection {
     kind: Kind::Listener,
@@ -69,7 +73,7 @@ pub static LISTENERS: Collection = Collection {
     editable: EDITABLE,
     computed: &["provisioning_status", "operating_status", "loadbalancers"],
     parent: Some("loadbalancer_id"),
-    embeds: &[],
+    embeds: &[Kind::L7Policy],
     actions: &[status::STATISTICS],
     extensions: &[],
     since: Format::THIRD,
@@ -83,9 +87,9 @@ pub static LISTENERS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let (fields, balancer) = (call.fields, parent(edit, &BALANCERS, call, "loadbalancer_id")?);
     let common = guests::inherit(edit, balancer, common, call)?;
-    require_unused(fields, &["l7policies"], NEEDS_PROXY)?;
-    let others = (&["TERMINATED_HTTPS", "PROMETHEUS", "SCTP"][..], "Use TCP, UDP, HTTP or HTTPS");
-    let protocol = word(fields.require("protocol")?, &["TCP", "UDP", "HTTP", "HTTPS"], others)?;
+    let others = (&["PROMETHEUS", "SCTP"][..], "Use TCP, UDP, HTTP, HTTPS or TERMINATED_HTTPS");
+    let protocol =
+        word(fields.require("protocol")?, &["TCP", "UDP", "HTTP", "HTTPS", TERMINATED], others)?;
     let protocol_port = fields.require("protocol_port")?.integer_in(1..=u16::MAX)?;
     let number = if protocol == "UDP" { UDP } else { TCP };
     if edit.ids(Key::ListenerAt(balancer, number, protocol_port)).next().is_some() {
@@ -103,22 +107,24 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     };
     edit.put(id, Listener { common, object, protocol, ..Default::default() });
     update(edit, id, call)?;
-    let Some(pool) = fields.given("default_pool") else { return Ok(()) };
-    let pool = part(call, balancer, pool)?;
-    // In a whole tree, a name alone stands for a pool that is described elsewhere.
-    let name = pool.fields.given("name").filter(|_| pool.fields.given("protocol").is_none());
-    let named = name.and_then(|name| {
-        let mut pools = edit.find::<MemberPool>(Key::named(name.value.as_str()?));
-        pools.find(|(_, it)| it.object.balancer == balancer && *name.value == it.common.name)
-    });
-    let pool = named.map(|it| it.0).map_or_else(|| Request::create(edit, &POOLS, pool), Ok)?;
-    set_pool(edit, id, Some(pool))
+    if let Some(pool) = fields.given("default_pool") {
+        let pool = pools::find_or_create(edit, part(call, balancer, pool)?)?;
+        set_pool(edit, id, Some(pool))?;
+    }
+    create_parts(edit, &POLICIES, id, call)
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    require_unused(fields, FOR_PROXY, NEEDS_PROXY)?;
     let mut listener: Listener = edit.copy(id)?;
+    content::assign(fields, &mut listener)?;
+    if let Some(content) = &listener.content {
+        let feature = if listener.protocol == TERMINATED { TERMINATED } else { "insert_headers" };
+        edit.require_format(Format::FIFTH, feature, call.caller)?;
+        if listener.protocol == TERMINATED || content.inserted().next().is_some() {
+            proxies::require_possible(edit, listener.object.balancer, feature, call.caller)?;
+        }
+    }
     assign_up(fields, &mut listener.object.up)?;
     assign_timeouts(fields, &mut listener)?;
     assign_or(fields, "connection_limit", (&mut listener.object.connection_limit, None), |it| {
@@ -132,7 +138,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     assign_or(fields, "allowed_cidrs", (&mut listener.object.allowed, Vec::new()), |it| {
         it.list(MAX_ALLOWED_CIDRS, cidr)
     })?;
-    let mut pool = listener.object.pool;
+    let mut pool = listener.pool();
     assign_or(fields, "default_pool_id", (&mut pool, None), |it| {
         guests::find(edit, &POOLS, call, it).map(Some)
     })?;
@@ -154,55 +160,63 @@ fn assign_timeouts(fields: Fields<'_>, listener: &mut Listener) -> Result<()> {
     Ok(())
 }
 
+/// In the order of [`TIMEOUTS`].
+pub(super) fn timeouts(listener: &Listener) -> [u32; 4] {
+    let given = |name| listener.timeouts.iter().find(|it| it.0 == name);
+    TIMEOUTS.map(|(name, default)| given(name).map_or(default, |it| it.1))
+}
+
 pub(super) fn set_pool(edit: &mut Edit<'_>, id: Id, pool: Option<Id>) -> Result<()> {
     let mut listener: Listener = edit.copy(id)?;
-    if let Some(pool) = pool.and_then(|it| edit.get::<MemberPool>(it)) {
-        if pool.object.balancer != listener.object.balancer {
-            return Err(Error::senseless("listener", "The pool belongs to another load balancer"));
-        }
-        let (own, pools) = (listener.protocol.as_str(), pool.protocol.as_str());
-        if own != pools && !matches!((own, pools), ("TCP", "HTTP" | "HTTPS") | ("HTTPS", "TCP")) {
-            let message = format!(
-                "The pool protocol '{pools}' is invalid while the listener protocol is '{own}'."
-            );
-            return Err(Error::bad_request(message));
-        }
+    pool.map_or(Ok(()), |pool| require_fit(edit, &listener, pool))?;
+    match &mut listener.proxied {
+        Some(proxied) => proxied.pool = pool,
+        None => listener.object.pool = pool,
     }
-    listener.object.pool = pool;
     edit.put(id, listener);
     Ok(())
 }
 
+/// Fails unless a listener may send to this pool.
+pub(super) fn require_fit(edit: &Edit<'_>, listener: &Listener, pool: Id) -> Result<()> {
+    let pool: MemberPool = edit.copy(pool)?;
+    if pool.object.balancer != listener.object.balancer {
+        return Err(Error::senseless("listener", "The pool belongs to another load balancer"));
+    }
+    match (listener.protocol.as_str(), pool.protocol.as_str()) {
+        (own, pools) if own == pools => Ok(()),
+        ("TCP", "HTTP" | "HTTPS") | ("HTTPS", "TCP") | (TERMINATED, "HTTP") => Ok(()),
+        (own, "PROXY" | "PROXYV2") if own != "UDP" => Ok(()),
+        (own, pools) => Err(Error::bad_request(format!(
+            "The pool protocol '{pools}' is invalid while the listener protocol is '{own}'."
+        ))),
+    }
+}
+
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    children(edit, id, Kind::L7Policy).into_iter().for_each(|it| policies::remove(edit, it));
     edit.remove(id);
     Ok(())
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let Listener { object, protocol, timeouts, .. } = view.tenant.get(id)?;
+    let listener @ Listener { object, protocol, .. } = view.tenant.get(id)?;
     let mut shown = json!({
         "admin_state_up": object.up,
         "allowed_cidrs": Some(&object.allowed).filter(|it| !it.is_empty()),
-        "client_authentication": "NONE",
         "connection_limit": object.connection_limit.map_or(-1, i64::from),
-        "default_pool_id": object.pool.map(|pool| view.tenant.uuid(pool)),
-        "hsts_include_subdomains": false,
-        "hsts_preload": false,
-        "insert_headers": {},
-        "l7policies": [],
+        "default_pool_id": listener.pool().map(|pool| view.tenant.uuid(pool)),
+        "l7policies": references(view, policies::in_order(view.tenant, id).map(|it| it.0)),
         "loadbalancer_id": view.tenant.uuid(object.balancer),
         "loadbalancers": references(view, [object.balancer]),
-        "operating_status": status::of_listener(view, object),
+        "operating_status": status::of_listener(view, listener),
         "protocol": protocol,
         "protocol_port": object.protocol_port,
-        "provisioning_status": status::ACTIVE,
-        "sni_container_refs": [],
+        "provisioning_status": status::provisioning(view, id),
     });
-    for (name, default) in TIMEOUTS {
-        shown[name] = timeouts.iter().find(|it| it.0 == name).map_or(default, |it| it.1).into();
+    for ((name, _), ms) in TIMEOUTS.into_iter().zip(timeouts(listener)) {
+        shown[name] = ms.into();
     }
-    for &name in FOR_PROXY {
-        shown.as_object_mut()?.entry(name).or_insert(Value::Null);
-    }
+    content::show(listener, &mut shown);
     Some(shown)
 }

@@ -151,6 +151,9 @@ pub(super) fn find_subnet(
         () if owner.is_some_and(|port| !children(tenant, port, Kind::Balancer).is_empty()) => {
             "It is a load balancer's VIP"
         }
+        () if owner.and_then(|port| tenant.get::<Port>(port)?.object.proxy()).is_some() => {
+            "It is a load balancer's proxy"
+        }
         () if own().any(|it| it == id) => return Ok(Some(id)),
         () if is_bridged(tenant, subnet.network) => "It is on a provider network",
         () if vip.is_some_and(|it| subnet.cidr.contains(&it)) => "Its subnet overlaps the VIP's",
@@ -304,9 +307,9 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "backup": object.is_backup,
         "monitor_address": object.monitor_address,
         "monitor_port": object.monitor_port,
-        "operating_status": status::of_member(view, object),
+        "operating_status": status::of_member(view, id, object),
         "protocol_port": object.protocol_port,
-        "provisioning_status": status::ACTIVE,
+        "provisioning_status": status::provisioning(view, id),
         "subnet_id": named_subnet.map(|subnet| view.tenant.uuid(subnet)),
         "weight": object.weight,
     });

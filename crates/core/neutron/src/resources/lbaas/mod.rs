@@ -1,22 +1,28 @@
-//! Load balancers, by Octavia's API. What needs a proxy is refused with 501, as Octavia does for a provider that lacks it.
+//! Load balancers, by Octavia's API. What Meshgate lacks is refused with 501, as Octavia does for a provider.
 
 pub mod balancers;
+mod content;
 pub mod guests;
 pub mod listeners;
 pub mod members;
 pub mod monitors;
+pub mod policies;
 pub mod pools;
 pub mod ports;
+pub mod proxies;
+mod regex;
+pub mod rules;
 mod status;
+pub mod tls;
 
 use std::{fmt::Display, net::IpAddr};
 
-use meshgate_model::Id;
+use meshgate_model::{Id, proxy::Word};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View};
 use crate::{
-    Edit, Error, Request, Tenant,
+    Edit, Error, Request, Resource, Tenant,
     http::{Field, Fields, Result},
     state::{Key, Kind},
 };
@@ -26,9 +32,6 @@ const MAX_PARTS: usize = 8_192;
 
 const TCP: u8 = 6;
 const UDP: u8 = 17;
-
-const NEEDS_PROXY: &str =
-    "Meshgate balances whole connections, and neither reads nor changes their content";
 
 /// 501, for what Octavia's API has and Meshgate does not.
 pub fn unsupported(what: impl Display, why: &str) -> Error {
@@ -54,6 +57,28 @@ fn word(field: Field<'_>, supported: &[&str], (others, why): (&[&str], &str)) ->
             Err(unsupported(format_args!("the {} {text}", field.name), why))
         }
         _ => Err(field.is_not(format_args!("one of {}", supported.join(", ")))),
+    }
+}
+
+fn from_word<T: Word>(text: &str) -> Option<T> {
+    T::ALL.iter().copied().find(|it| it.word() == text)
+}
+
+fn one_of<T: Word>(field: Field<'_>) -> Result<T> {
+    from_word(field.str()?)
+        .ok_or_else(|| field.is_not(format_args!("one of {}", words(T::ALL).join(", "))))
+}
+
+fn words<T: Word>(all: &[T]) -> Vec<&'static str> {
+    all.iter().map(|it| it.word()).collect()
+}
+
+/// The name of a header or a cookie, by RFC 9110.
+fn read_token(field: Field<'_>) -> Result<String> {
+    let fits = |it: u8| it.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(&it);
+    match field.str()? {
+        text if text.bytes().all(fits) => Ok(text.to_owned()),
+        _ => Err(field.is_not("a valid name of a header or a cookie")),
     }
 }
 
@@ -105,6 +130,22 @@ fn parent(edit: &Edit<'_>, of: &Collection, call: Call<'_>, name: &str) -> Resul
 
 fn children(tenant: &Tenant, id: Id, kind: Kind) -> Vec<Id> {
     tenant.ids(Key::Names(id, kind)).collect()
+}
+
+/// The load balancer that `resource` is, or is a part or a proxy of. It may have been removed.
+fn balancer_of(tenant: &Tenant, id: Id, resource: &Resource) -> Option<Id> {
+    let parent = match resource {
+        Resource::Balancer(_) => return Some(id),
+        Resource::Listener(it) => return Some(it.object.balancer),
+        Resource::Pool(it) => return Some(it.object.balancer),
+        Resource::Port(it) => return Some(it.object.proxy()?.balancer),
+        Resource::Member(it) => it.object.pool,
+        Resource::Monitor(it) => it.object.pool,
+        Resource::L7Policy(it) => it.listener,
+        Resource::L7Rule(it) => it.policy,
+        _ => return None,
+    };
+    balancer_of(tenant, parent, tenant.resource(parent)?)
 }
 
 /// `[{"id": ...}]`.

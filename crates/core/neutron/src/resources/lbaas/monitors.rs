@@ -4,7 +4,8 @@ use meshgate_model::{self as model, Format, HttpCheck, Id};
 use serde_json::{Value, json};
 
 use super::{
-    TCP, UDP, assign_or, assign_up, children, parent, pools::POOLS, references, status, word,
+    TCP, UDP, assign_or, assign_up, children, parent, pools::POOLS, proxies, references, status,
+    word,
 };
 use crate::{
     Caller, Edit, Error,
@@ -69,10 +70,21 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             "This pool already has a health monitor",
         ));
     }
-    let others = (&["HTTPS", "PING", "TLS-HELLO", "SCTP"][..], "Use TCP, UDP-CONNECT or HTTP");
-    let kind = word(fields.require("type")?, &["TCP", "UDP-CONNECT", "HTTP"], others)?;
-    if kind == "UDP-CONNECT" && edit.copy::<MemberPool>(pool)?.protocol != "UDP" {
+    let others = (&["PING", "SCTP"][..], "Use TCP, UDP-CONNECT, HTTP, HTTPS or TLS-HELLO");
+    let kind = word(
+        fields.require("type")?,
+        &["TCP", "UDP-CONNECT", "HTTP", "HTTPS", "TLS-HELLO"],
+        others,
+    )?;
+    let MemberPool { object: owner, protocol: carried, .. } = edit.copy(pool)?;
+    if kind == "UDP-CONNECT" && carried != "UDP" {
         return Err(Error::invalid("type", "UDP-CONNECT is only for pools of UDP"));
+    }
+    let is_tls = ["HTTPS", "TLS-HELLO"].contains(&kind.as_str());
+    if is_tls && carried == "UDP" {
+        return Err(Error::invalid("type", format_args!("{kind} is not for pools of UDP")));
+    } else if is_tls {
+        proxies::require_possible(edit, owner.balancer, &format!("{kind} monitors"), call.caller)?;
     }
     for name in ["delay", "timeout", "max_retries"] {
         fields.require(name)?;
@@ -84,15 +96,20 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         host: None,
         statuses: vec![(200, 200)],
     };
-    let http = (kind == "HTTP").then(|| http.into());
+    let http = kind.starts_with("HTTP").then(|| http.into());
     let object =
         model::Monitor { pool, up: true, protocol, http, fall: DEFAULT_FALL, ..Default::default() };
-    edit.put(id, Monitor { common, object, expected_codes: "200".into(), ..Default::default() });
+    edit.put(
+        id,
+        Monitor { common, object, is_tls, expected_codes: "200".into(), ..Default::default() },
+    );
     update(edit, id, call)
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let (fields, mut monitor) = (call.fields, edit.copy::<Monitor>(id)?);
+    // The pass that ends the write decides again who runs it.
+    (monitor.object.up, monitor.is_left_to_proxies) = (monitor.is_up(), false);
     let object = &mut monitor.object;
     assign_up(fields, &mut object.up)?;
     fields.assign("delay", &mut object.delay_s, |it| it.integer_in(0..=i32::MAX as u32))?;
@@ -104,9 +121,9 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     fields.assign("http_version", &mut monitor.has_version, |it| Ok(!it.is_empty()))?;
     match &mut object.http {
         Some(http) => assign_http(fields, http, &mut monitor.expected_codes)?,
-        None => FOR_HTTP
-            .iter()
-            .try_for_each(|name| fields.unset(name, "It is only for monitors of type HTTP"))?,
+        None => FOR_HTTP.iter().try_for_each(|name| {
+            fields.unset(name, "It is only for monitors of type HTTP or HTTPS")
+        })?,
     }
     edit.put(id, monitor);
     Ok(())
@@ -163,8 +180,10 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn type_of(monitor: &model::Monitor) -> &'static str {
-    match (&monitor.http, monitor.protocol) {
+pub(super) fn type_of(Monitor { object, is_tls, .. }: &Monitor) -> &'static str {
+    match (&object.http, object.protocol) {
+        (Some(_), _) if *is_tls => "HTTPS",
+        (None, _) if *is_tls => "TLS-HELLO",
         (Some(_), _) => "HTTP",
         (None, UDP) => "UDP-CONNECT",
         (None, _) => "TCP",
@@ -172,10 +191,10 @@ pub(super) fn type_of(monitor: &model::Monitor) -> &'static str {
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let Monitor { object, expected_codes, has_version, .. } = view.tenant.get(id)?;
+    let monitor @ Monitor { object, expected_codes, has_version, .. } = view.tenant.get(id)?;
     let http = object.http.as_ref();
     Some(json!({
-        "admin_state_up": object.up,
+        "admin_state_up": monitor.is_up(),
         "delay": object.delay_s,
         "domain_name": http.and_then(|it| it.host.as_ref()).filter(|it| !it.is_empty()),
         "expected_codes": http.map(|_| expected_codes),
@@ -183,12 +202,12 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "http_version": http.filter(|_| *has_version).map(|it| if it.host.is_some() { 1.1 } else { 1.0 }),
         "max_retries": object.rise,
         "max_retries_down": object.fall,
-        "operating_status": status::online_if(object.up),
+        "operating_status": status::online_if(monitor.is_up()),
         "pool_id": view.tenant.uuid(object.pool),
         "pools": references(view, [object.pool]),
-        "provisioning_status": status::ACTIVE,
+        "provisioning_status": status::provisioning(view, id),
         "timeout": object.timeout_s,
-        "type": type_of(object),
+        "type": type_of(monitor),
         "url_path": http.map(|it| &it.path),
     }))
 }

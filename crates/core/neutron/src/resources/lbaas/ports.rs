@@ -136,12 +136,14 @@ pub(super) fn owner(tenant: &Tenant, project: &str, ip: FixedIp) -> Option<Id> {
     tenant.ids(Key::Address(ip.subnet, ip.address)).find(|&id| tenant.project_of(id) == project)
 }
 
-/// The port that has a member's address, unless that is out of reach, a router's or a VIP's.
+/// The port that has a member's address, unless that is out of reach, a router's, a proxy's or a VIP's.
 pub fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
     let subnet = member.subnet.filter(|_| members::is_in_reach(tenant, member))?;
     let ip = FixedIp { subnet, address: member.object.address };
     owner(tenant, tenant.project_of(id), ip).filter(|&port| {
-        tenant.get(port).is_some_and(|it: &Port| it.object.router.is_none())
+        tenant
+            .get(port)
+            .is_some_and(|it: &Port| it.object.router.is_none() && it.object.proxy().is_none())
             && children(tenant, port, Kind::Balancer).is_empty()
     })
 }

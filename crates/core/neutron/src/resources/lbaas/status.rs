@@ -1,13 +1,16 @@
-//! `operating_status`, which is worked out for each read from what the members' hosts have reported.
+//! The statuses, which are worked out for each read from what hosts have reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{self as model, Id};
+use meshgate_model::{
+    self as model, Id,
+    proxy::{Proxy, ProxyReport, Word},
+};
 use serde_json::{Value, json};
 
-use super::{children, monitors};
+use super::{balancer_of, children, monitors, policies, proxies};
 use crate::{
-    Error,
+    Error, Fitness, Tenant,
     http::{Method, Result},
     resources::{
         View,
@@ -15,12 +18,9 @@ use crate::{
     },
     state::{
         Kind, Port,
-        lbaas::{Balancer, Listener, Member, MemberPool, Monitor},
+        lbaas::{Balancer, L7Policy, L7Rule, Listener, Member, MemberPool, Monitor},
     },
 };
-
-/// The only `provisioning_status`. A write that is answered is saved, and nothing is left to provision.
-pub const ACTIVE: &str = "ACTIVE";
 
 /// A tree shows a pool again for each of its listeners, and takes four times its length while it is made.
 const MAX_TREE_BYTES: usize = 16 << 20;
@@ -32,6 +32,54 @@ const OFFLINE: &str = "OFFLINE";
 const DEGRADED: &str = "DEGRADED";
 const ERROR: &str = "ERROR";
 
+/// What each proxy of a balancer should serve, and the last that its host has said. Only an unfit host's may be missing for long.
+fn reports<'a>(
+    view: View<'a>,
+    balancer: Id,
+) -> impl Iterator<Item = (&'a Proxy, Option<&'a ProxyReport>, Fitness)> {
+    proxies::ports_of(view.tenant, balancer).filter_map(move |(id, port)| {
+        let (host, id) = (port.object.binding?.host.id, view.tenant.object_ref(id));
+        let fitness = view.cloud.proxy_fitness(host);
+        // It serves nobody until its host has its device, and the gateways know of it.
+        let counts = |it: &&ProxyReport| {
+            it.failure.is_some() || fitness != Fitness::Ready || view.cloud.is_active(id, port)
+        };
+        Some((port.object.proxy()?, view.cloud.proxy_report(host, id).filter(counts), fitness))
+    })
+}
+
+/// The `provisioning_status` of a balancer or any part of it. Without proxies, nothing is left to provision once a write is saved.
+///
+/// It waits for a silent host too, which may still serve an older version, until that host's proxy is replaced.
+pub fn provisioning(view: View<'_>, id: Id) -> &'static str {
+    let resource = view.tenant.resource(id);
+    let balancer = resource.and_then(|it| balancer_of(view.tenant, id, it));
+    let mut status = "ACTIVE";
+    for (proxy, report, _) in balancer.into_iter().flat_map(|it| reports(view, it)) {
+        match report {
+            Some(it) if it.serves == proxy.version => {}
+            Some(it) if it.failure.as_ref().is_some_and(|it| it.0 == proxy.version) => {
+                return ERROR;
+            }
+            _ if resource.and_then(|it| it.common()).is_some_and(|it| it.revision == 1) => {
+                status = "PENDING_CREATE"
+            }
+            _ => status = "PENDING_UPDATE",
+        }
+    }
+    status
+}
+
+fn has_lost_all_proxies(view: View<'_>, balancer: Id) -> bool {
+    reports(view, balancer).map(|it| it.2 == Fitness::Lost).min() == Some(true)
+}
+
+/// The listeners that may send to a pool.
+pub fn users_of(tenant: &Tenant, pool: Id) -> BTreeSet<Id> {
+    let redirecting = tenant.naming::<L7Policy>(pool).map(|it| it.1.listener);
+    redirecting.chain(children(tenant, pool, Kind::Listener)).collect()
+}
+
 pub fn online_if(is_up: bool) -> &'static str {
     if is_up { ONLINE } else { OFFLINE }
 }
@@ -41,6 +89,9 @@ fn is_up(view: View<'_>, balancer: Id) -> bool {
 }
 
 pub fn of_balancer(view: View<'_>, id: Id) -> &'static str {
+    if is_up(view, id) && has_lost_all_proxies(view, id) {
+        return ERROR;
+    }
     let pools = Vec::from_iter(
         children(view.tenant, id, Kind::Pool).into_iter().map(|it| of_pool(view, it)),
     );
@@ -50,20 +101,25 @@ pub fn of_balancer(view: View<'_>, id: Id) -> &'static str {
         .unwrap_or(online_if(is_up(view, id)))
 }
 
-pub fn of_listener(view: View<'_>, listener: &model::Listener) -> &'static str {
-    online_if(listener.up && is_up(view, listener.balancer))
+pub fn of_listener(view: View<'_>, Listener { object, proxied, .. }: &Listener) -> &'static str {
+    match online_if(object.up && is_up(view, object.balancer)) {
+        ONLINE if proxied.is_some() && has_lost_all_proxies(view, object.balancer) => ERROR,
+        status => status,
+    }
 }
 
 pub fn of_pool(view: View<'_>, id: Id) -> &'static str {
-    let is_used =
-        view.tenant.naming::<Listener>(id).any(|it| of_listener(view, &it.1.object) == ONLINE);
+    let is_used = users_of(view.tenant, id)
+        .into_iter()
+        .filter_map(|it| view.tenant.get(it))
+        .any(|it| of_listener(view, it) != OFFLINE);
     if !is_used || view.tenant.get::<MemberPool>(id).is_none_or(|it| !it.object.up) {
         return OFFLINE;
     }
     let members =
         view.tenant.naming::<Member>(id).take(if is_monitored(view, id) { usize::MAX } else { 0 });
     let failures = Vec::from_iter(
-        members.filter(|it| it.1.object.up).map(|it| health(view, &it.1.object) == ERROR),
+        members.filter(|it| it.1.object.up).map(|it| health(view, it.0, &it.1.object) == ERROR),
     );
     match (failures.contains(&true), failures.contains(&false)) {
         (false, _) => ONLINE,
@@ -73,22 +129,38 @@ pub fn of_pool(view: View<'_>, id: Id) -> &'static str {
 }
 
 fn is_monitored(view: View<'_>, pool: Id) -> bool {
-    view.tenant.naming::<Monitor>(pool).any(|it| it.1.object.up)
+    view.tenant.naming::<Monitor>(pool).any(|it| it.1.is_up())
 }
 
-pub fn of_member(view: View<'_>, member: &model::Member) -> &'static str {
+pub fn of_member(view: View<'_>, id: Id, member: &model::Member) -> &'static str {
     match () {
         () if !member.up => OFFLINE,
         () if !is_monitored(view, member.pool) => "NO_MONITOR",
-        () => health(view, member),
+        () => health(view, id, member),
     }
 }
 
-fn health(view: View<'_>, member: &model::Member) -> &'static str {
+/// Whether a member passes its monitor. It does while any proxy finds so.
+fn verdict(view: View<'_>, id: Id, member: &model::Member) -> Option<bool> {
+    if !view.tenant.naming::<Monitor>(member.pool).any(|it| it.1.is_left_to_proxies) {
+        return member.is_healthy;
+    }
+    let balancer = view.tenant.get::<MemberPool>(member.pool)?.object.balancer;
+    let verdicts = reports(view, balancer).filter_map(|(proxy, report, fitness)| {
+        let backend = proxy.backends.iter().find(|it| it.pool == member.pool)?;
+        backend.servers.binary_search_by_key(&id, |it| it.member).ok()?;
+        let report = report.filter(|it| fitness == Fitness::Ready && it.serves == proxy.version)?;
+        report.unchecked.binary_search(&id).err()?;
+        Some(report.failing.binary_search(&id).is_err())
+    });
+    verdicts.max()
+}
+
+fn health(view: View<'_>, id: Id, member: &model::Member) -> &'static str {
     // A host that has died cannot report that, but its ports are down.
     let status_of =
         |id| Some(crate::resources::ports::status(view, id, view.tenant.get::<Port>(id)?));
-    match member.is_healthy {
+    match verdict(view, id, member) {
         _ if member.port.and_then(status_of).is_none_or(|it| it == "DOWN") => ERROR,
         Some(false) => ERROR,
         _ if member.port.and_then(status_of) == Some(crate::resources::ports::UNKNOWN) => OFFLINE,
@@ -101,7 +173,8 @@ fn health(view: View<'_>, member: &model::Member) -> &'static str {
 /// The statuses of a balancer and of all its parts.
 pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
     let tenant = view.tenant;
-    let used = || tenant.naming::<Listener>(id).filter_map(|it| it.1.object.pool);
+    let used =
+        || tenant.naming::<Listener>(id).flat_map(|(id, it)| proxies::pools_of(tenant, id, it));
     let bytes =
         |pool| tenant.naming::<Member>(pool).map(|it| MEMBER_BYTES + it.1.common.name.len()).sum();
     let mut sizes = BTreeMap::<Id, usize>::new();
@@ -114,18 +187,19 @@ pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
     let node = |id, status: &str, mut more: Value| {
         let name = tenant.resource(id).and_then(|it| it.common()).map(|it| &it.name);
         (more["id"], more["name"]) = (json!(tenant.uuid(id)), json!(name));
-        (more["provisioning_status"], more["operating_status"]) = (ACTIVE.into(), status.into());
+        (more["provisioning_status"], more["operating_status"]) =
+            (provisioning(view, id).into(), status.into());
         more
     };
     let member = |(id, Member { object, .. }): (Id, &Member)| {
         node(
             id,
-            of_member(view, object),
+            of_member(view, id, object),
             json!({"address": object.address, "protocol_port": object.protocol_port}),
         )
     };
-    let monitor = |(id, Monitor { object, .. }): (Id, &Monitor)| {
-        node(id, online_if(object.up), json!({"type": monitors::type_of(object)}))
+    let monitor = |(id, it): (Id, &Monitor)| {
+        node(id, online_if(it.is_up()), json!({"type": monitors::type_of(it)}))
     };
     let pool = |id| {
         let members = Value::from_iter(tenant.naming(id).map(member));
@@ -134,12 +208,20 @@ pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
         shown
     };
     let pools = BTreeMap::from_iter(sizes.into_keys().map(|id| (id, pool(id))));
-    let listener = |(id, Listener { object, .. }): (Id, &Listener)| {
-        node(
-            id,
-            of_listener(view, object),
-            json!({"pools": Vec::from_iter(object.pool.and_then(|it| pools.get(&it)))}),
-        )
+    let rule = |(id, it): (Id, &L7Rule)| {
+        node(id, online_if(it.up), json!({"type": it.condition.subject.word()}))
+    };
+    let policy = |(id, it): (Id, &L7Policy)| {
+        let rules = Value::from_iter(tenant.naming(id).map(rule));
+        node(id, online_if(it.up), json!({"action": policies::name_of(&it.action), "rules": rules}))
+    };
+    let listener = |(id, it): (Id, &Listener)| {
+        let used = proxies::pools_of(tenant, id, it).into_iter().filter_map(|it| pools.get(&it));
+        let mut shown = node(id, of_listener(view, it), json!({"pools": Vec::from_iter(used)}));
+        if it.proxied.is_some() {
+            shown["l7policies"] = policies::in_order(tenant, id).map(policy).collect();
+        }
+        shown
     };
     let listeners = Value::from_iter(tenant.naming(id).map(listener));
     Ok(

@@ -14,6 +14,7 @@ pub mod subports;
 
 pub use external::service_port;
 use meshgate_model::{self as model, Format, Id};
+pub use placement::bind;
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, dns, floating_ips, lbaas, networks::NETWORKS};
@@ -325,7 +326,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "port_security_enabled": object.port_security,
         "qos_network_policy_id": super::qos::show_id(view, view.tenant.resource(object.network).and_then(|it| it.qos_policy())),
         "qos_policy_id": super::qos::show_id(view, object.detail.as_ref().and_then(|it| it.qos_policy)),
-        "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.uuid(view.tenant.original(it)))),
+        "security_groups": Vec::from_iter(object.groups.iter().filter(|_| object.proxy().is_none()).map(|&it| view.uuid(view.tenant.original(it)))),
         "status": status(view, id, port),
     });
     super::private_vlans::show_port(view.tenant, port, shown.as_object_mut()?);

@@ -4,6 +4,7 @@ mod blame;
 mod hosts;
 mod import;
 mod ledger;
+mod proxies;
 mod status;
 mod wait;
 

@@ -67,6 +67,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
             .map(|(format, names)| Upgrade { format: format.0, waits_for: names.into() }),
         quarantine_s: view.rest_left_after_restore().map(|left| left.as_secs()),
         limited: engine.limited.list(&view, engine.now()),
+        proxies: super::proxies::capacities(&view),
         problems: Vec::new(),
     };
     status.problems = problems(&status, &view, engine.why_unreadable());
@@ -90,6 +91,9 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
         )
     }));
     status.problems.extend(stalled_ports(&server.links, &view, &status.hosts).await);
+    status
+        .problems
+        .extend(with_effort(Effort::Heavy, || super::proxies::problems(&view, &server.args)));
     status.problems.extend(super::import::unfinished(&view));
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));

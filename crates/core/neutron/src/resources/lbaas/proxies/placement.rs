@@ -1,0 +1,184 @@
+//! Which hosts have a balancer's proxies. A proxy never moves: another is made in its place.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use meshgate_model::{HostId, HostRef, Id, Version, proxy::Proxy};
+use serde_json::{Map, json};
+
+use super::{ports_of, reconcile};
+use crate::{
+    Caller, Edit, Error, Request, Role, Site, Tenant,
+    http::{Fields, Result},
+    resources::{
+        Call,
+        lbaas::{balancers::OWNER, unsupported},
+        ports::{self, PORTS},
+    },
+    state::{
+        Key, Port,
+        lbaas::{Balancer, ProxyPart},
+    },
+};
+
+/// A balancer has one in each zone, within these bounds, as far as there are hosts.
+const FEWEST: usize = 2;
+const MOST: usize = 3;
+
+pub const NO_HOST: &str = "That needs a proxy, and no host takes those yet. Ask the operator to mark two or more with `meshgate proxies`";
+
+/// A host that the operator has marked.
+#[derive(Clone, Debug)]
+pub struct ProxyHost {
+    /// Which.
+    pub host: HostRef,
+    /// As in `binding:host_id`.
+    pub name: String,
+    /// Empty for none.
+    pub zone: String,
+    /// How many proxies it takes.
+    pub capacity: u32,
+    /// How many it has. Writes to different tenants do not see each other's, so together they can exceed the capacity.
+    pub load: u32,
+    /// Whether it runs them.
+    pub fitness: Fitness,
+}
+
+/// Whether a host runs proxies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// It is connected, and says so.
+    Ready,
+    /// It keeps those that it has, and gets no more.
+    Doubtful,
+    /// It is retired, or has been gone or unable for seconds.
+    Lost,
+}
+
+fn host_of(port: &Port) -> Option<HostId> {
+    Some(port.object.binding?.host.id)
+}
+
+/// The proxies that may stay where they are, each with its host.
+fn kept<'a>(tenant: &Tenant, balancer: Id, hosts: &'a [ProxyHost]) -> Vec<(Id, &'a ProxyHost)> {
+    let place = |(id, port)| Some((id, hosts.iter().find(|it| Some(it.host.id) == host_of(port))?));
+    ports_of(tenant, balancer)
+        .filter_map(place)
+        .filter(|it| it.1.fitness != Fitness::Lost)
+        .collect()
+}
+
+/// The host for a further proxy, if the balancer should have one. `salt` parts the choices of writes that do not see each other.
+fn next_host<'a>(
+    tenant: &Tenant,
+    balancer: Id,
+    hosts: &'a [ProxyHost],
+    salt: u64,
+) -> Option<&'a ProxyHost> {
+    let kept = kept(tenant, balancer, hosts);
+    let wanted = BTreeSet::from_iter(hosts.iter().map(|it| &it.zone)).len().clamp(FEWEST, MOST);
+    let in_zone = |host: &ProxyHost| kept.iter().filter(|it| it.1.zone == host.zone).count();
+    let is_open = |it: &&ProxyHost| {
+        it.fitness == Fitness::Ready
+            && it.load < it.capacity
+            && kept.iter().all(|(_, other)| other.host != it.host)
+            && (kept.len() < wanted || kept.len() < MOST && in_zone(it) == 0)
+    };
+    let rank = |it: &&ProxyHost| {
+        let tenths_free = u64::from(it.capacity - it.load) * 10 / u64::from(it.capacity);
+        (
+            in_zone(it),
+            Reverse(tenths_free),
+            meshgate_model::SplitMix::new(salt ^ it.host.id.0).next_u64(),
+        )
+    };
+    hosts.iter().filter(is_open).min_by_key(rank)
+}
+
+/// The proxies to remove. That of a lost host goes once another can come, and that of an unmarked one once all others serve.
+fn outgoing(tenant: &Tenant, balancer: Id, hosts: &[ProxyHost], site: &dyn Site) -> Vec<Id> {
+    let kept = kept(tenant, balancer, hosts);
+    let has_successor = next_host(tenant, balancer, hosts, 0).is_some();
+    let serves = |&(id, host): &(Id, &ProxyHost)| {
+        let report = site.proxy_report(host.host.id, tenant.object_ref(id));
+        report.is_some_and(|it| it.serves != Version::ZERO)
+    };
+    let is_lost = |port| host_of(port).is_none_or(|it| site.proxy_fitness(it) == Fitness::Lost);
+    let has_survivor = ports_of(tenant, balancer).any(|it| !is_lost(it.1));
+    let may_go = |port| match is_lost(port) {
+        true => has_survivor || has_successor,
+        false => !has_successor && !kept.is_empty() && kept.iter().all(serves),
+    };
+    let others = ports_of(tenant, balancer).filter(|(id, _)| kept.iter().all(|it| it.0 != *id));
+    others.filter(|it| may_go(it.1)).map(|it| it.0).collect()
+}
+
+/// The balancers that have something to [`tend`].
+pub fn due(tenant: &Tenant, hosts: &[ProxyHost], site: &dyn Site) -> Vec<Id> {
+    let ports = tenant.scan(Key::ProxyOn(HostId(0))..=Key::ProxyOn(HostId(u64::MAX)));
+    let proxies = ports.filter_map(|(_, id)| tenant.get::<Port>(id)?.object.proxy());
+    let mut balancers = BTreeSet::from_iter(proxies.map(|it| it.balancer));
+    balancers.retain(|&id| {
+        next_host(tenant, id, hosts, 0).is_some() || !outgoing(tenant, id, hosts, site).is_empty()
+    });
+    let ended =
+        tenant.find::<ProxyPart>(Key::Lingering).filter(|it| it.1.ends_at <= Some(site.now()));
+    balancers.extend(ended.map(|it| it.1.balancer));
+    balancers.into_iter().collect()
+}
+
+/// Replaces a balancer's proxies that are on unfit hosts, adds those that it lacks, and removes the ways that have lingered.
+pub fn tend(edit: &mut Edit<'_>, balancer: Id) -> Result<()> {
+    let outgoing = outgoing(edit, balancer, &edit.cloud.proxy_hosts(edit), edit.cloud);
+    outgoing.into_iter().for_each(|it| edit.remove(it));
+    add(edit, balancer)?;
+    reconcile(edit, balancer)?;
+    // A port that was refused has used up an id, which is not worth saving every second.
+    let has_written = edit.written().next().is_some();
+    has_written.then_some(()).ok_or_else(|| Error::unavailable("No proxy can be added."))
+}
+
+/// Makes as many as a balancer lacks and can get. It fails only if that is left with none.
+pub fn add(edit: &mut Edit<'_>, balancer: Id) -> Result<()> {
+    let (hosts, salt) = (edit.cloud.proxy_hosts(edit), u128::from_le_bytes(edit.cloud.random()));
+    let mut why = match hosts.is_empty() {
+        true => unsupported("this request", NO_HOST),
+        false => Error::unavailable(
+            "This needs a proxy, and every host that takes those is full or down. `meshgate status` shows the operator which.",
+        ),
+    };
+    while let Some(host) = next_host(edit, balancer, &hosts, salt as u64) {
+        if let Err(refusal) = create_port(edit, balancer, host) {
+            why = refusal;
+            break;
+        }
+    }
+    if super::has_any(edit, balancer) { Ok(()) } else { Err(why) }
+}
+
+fn create_port(edit: &mut Edit<'_>, id: Id, host: &ProxyHost) -> Result<()> {
+    let balancer: Balancer = edit.copy(id)?;
+    let network = edit.copy::<Port>(balancer.object.port)?.object.network;
+    let subnets = [balancer.subnet].into_iter().chain(balancer.additional_subnet);
+    let wishes = Vec::from_iter(subnets.map(|it| json!({"subnet_id": edit.uuid(it)})));
+    let body = Map::from_iter([
+        ("network_id".into(), json!(edit.uuid(network))),
+        ("name".into(), json!(format!("octavia-proxy-{}", edit.uuid(id)))),
+        ("fixed_ips".into(), json!(wishes)),
+        ("security_groups".into(), json!([])),
+    ]);
+    let caller = Caller::new(edit.project_of(id), Role::Member);
+    let call = Call { caller: &caller, fields: Fields::new(&body), under: None };
+    let (port_id, common) = Request::begin_create(edit, &PORTS, call)?;
+    (PORTS.create)(edit, port_id, common, call)?;
+
+    let mut port: Port = edit.copy(port_id)?;
+    (port.device_owner, port.device_id) =
+        (format!("{OWNER}:proxy"), format!("lb-{}", edit.uuid(id)));
+    (port.object.port_security, port.object.groups) = (true, [id].into_iter().collect());
+    let detail = port.detail_mut();
+    (detail.is_member, detail.proxy) =
+        (true, Some(Proxy { balancer: id, ..Proxy::default() }.into()));
+    ports::bind(edit, &mut port, host.name.clone(), host.host);
+    edit.put(port_id, port);
+    Ok(())
+}
