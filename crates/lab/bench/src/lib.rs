@@ -28,6 +28,7 @@ pub mod html;
 mod link;
 mod machine;
 mod markdown;
+mod phases;
 pub mod report;
 mod results;
 mod run;

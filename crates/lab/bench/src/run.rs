@@ -10,6 +10,7 @@ use crate::{
     BenchArgs, MergeArgs, Switch, coordinator,
     link::{Down, Hub, Spoke, Up},
     machine::{self, Cgroup},
+    phases::Phases,
     report::Verdict,
     results::{self, MachineResult},
     site::Site,
@@ -21,7 +22,9 @@ const FAREWELL: Duration = Duration::from_millis(300);
 
 /// Plays this machine's share of a workload. `switch` is what [`Switch::enter`] gave.
 pub async fn bench(args: BenchArgs, switch: Option<Arc<Switch>>) -> Result<Verdict> {
+    let mut phases = Phases::begin();
     let site = Site::new(args, switch)?;
+    phases.done("planned");
     site.switch.as_ref().inspect(|switch| switch.pace(&site));
     results::prepare(&site.args.out)?;
     // It is dropped after the cluster, when it is empty.
@@ -65,13 +68,16 @@ async fn lead(site: &Site, cluster: &SetOnce<Cluster>, cgroup: Option<&Cgroup>) 
         Ok(())
     };
     let coordinate = async {
+        let mut phases = Phases::begin();
         let site = trial::hold(site, &hub, &mut reports).await?;
-        coordinator::coordinate(&site, &hub, reports, cluster).await
+        phases.done("machines ready");
+        coordinator::coordinate(&site, &hub, reports, cluster, phases).await
     };
     let run = async {
         let (results, ()) = tokio::try_join!(coordinate, play)?;
+        let mut phases = Phases::begin();
         results[0].save(&site.args.out)?;
-        results::publish(results, &site.args.out)
+        results::publish(results, &site.args.out).inspect(|_| phases.done("report written"))
     };
     let verdict = run.await;
     hub.tell_all(match &verdict {

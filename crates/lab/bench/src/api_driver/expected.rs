@@ -94,6 +94,11 @@ impl ExpectedState {
         self.entries.get(&resource)?.saved.clone()
     }
 
+    /// How many resources have been written.
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// The latest id of each resource that ever had one.
     pub fn ids(&self) -> impl Iterator<Item = (Uuid, Resource)> {
         self.entries.iter().filter_map(|(&resource, entry)| Some((entry.id?, resource)))

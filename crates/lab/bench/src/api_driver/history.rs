@@ -3,23 +3,27 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
+    sync::Arc,
     time::Duration,
 };
 
+use anyhow::Result;
 use ipnet::IpNet;
-use meshgate_client::{Error, Request};
+use meshgate_client::Request;
 use meshgate_guests::Findings;
 use meshgate_model::TenantId;
 use meshgate_wire::digest::Digests;
 use meshgate_workload::{ipv4_of, route_of};
-use serde_json::{Value, json};
+use parking_lot::Mutex;
+use serde_json::{Value, json, value::RawValue};
+use tokio::task::JoinSet;
+use uuid::Uuid;
 
 use super::{ApiDriver, digests::StoredTables, expected::Resource, writer::id_of};
 
 /// The store may still be recovering from a fault that lasted to the end.
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// A server ends a page by itself at a size that half a million ports reach.
-const OBJECTS_PER_PAGE: usize = 50_000;
+const OBJECTS_PER_PAGE: usize = 10_000;
 /// Each collection, and what is read of its objects besides their ids and descriptions.
 const COMPARED: [(&str, &str); 7] = [
     ("networks", "name"),
@@ -41,6 +45,8 @@ const COMPARED: [(&str, &str); 7] = [
     ),
     ("floatingips", "floating_network_id floating_ip_address port_id"),
 ];
+/// Where the ports are in that list. Their floating IPs must follow them.
+const FIRST_OF_PORTS: usize = 5;
 
 /// What the API lists at the end.
 #[derive(Default)]
@@ -55,6 +61,13 @@ impl Listing {
     fn note(&mut self, label: String, state: &str) {
         self.states.entry(label).or_default().push(state.to_owned());
     }
+
+    fn merge(&mut self, other: Self) {
+        for (label, states) in other.states {
+            self.states.entry(label).or_default().extend(states);
+        }
+        self.different.merge(other.different);
+    }
 }
 
 impl ApiDriver {
@@ -67,11 +80,11 @@ impl ApiDriver {
     /// Adds whatever contradicts an answer to the journal. Returns what the agents must hold, if all
     /// could be read. `tunnels` has each host's tunnel address, by its name.
     pub async fn check_history(
-        &self,
+        self: &Arc<Self>,
         tunnels: HashMap<String, SocketAddr>,
     ) -> Option<BTreeMap<TenantId, Digests>> {
-        let mut stored = StoredTables::new(tunnels);
-        let listed = self.list_all(&mut stored).await;
+        let stored = Arc::new(Mutex::new(StoredTables::new(tunnels)));
+        let listed = self.list_all(&stored).await;
         let is_whole = listed.is_ok();
         let mut found = self.journal.lock().contradictions.clone();
         match listed {
@@ -82,7 +95,7 @@ impl ApiDriver {
             Err(error) => found.lost_writes.add(|| format!("nothing can be read back: {error}")),
         }
         self.journal.lock().contradictions = found;
-        is_whole.then_some(stored.tenants)
+        is_whole.then(|| std::mem::take(&mut stored.lock().tenants))
     }
 
     /// Makes a write that concerns no VM. Returns whether it was saved.
@@ -95,30 +108,53 @@ impl ApiDriver {
             .is_ok()
     }
 
-    async fn list_all(&self, stored: &mut StoredTables) -> Result<Listing, Error> {
-        let resources: HashMap<_, _> = self.expected.lock().ids().collect();
-        let (client, mut listing) = (self.servers.client.with_timeout(TIMEOUT), Listing::default());
-        for (collection, fields) in COMPARED {
+    /// Two servers each list about half of the objects.
+    async fn list_all(self: &Arc<Self>, stored: &Arc<Mutex<StoredTables>>) -> Result<Listing> {
+        let resources = Arc::new(HashMap::from_iter(self.expected.lock().ids()));
+        let (mut first, second) = tokio::try_join!(
+            self.list_some(0, &COMPARED[..FIRST_OF_PORTS], &resources, stored),
+            self.list_some(1, &COMPARED[FIRST_OF_PORTS..], &resources, stored),
+        )?;
+        first.merge(second);
+        Ok(first)
+    }
+
+    /// Each page is compared on a thread of its own, while the next is read.
+    async fn list_some(
+        self: &Arc<Self>,
+        server: usize,
+        collections: &[(&'static str, &str)],
+        resources: &Arc<HashMap<Uuid, Resource>>,
+        stored: &Arc<Mutex<StoredTables>>,
+    ) -> Result<Listing> {
+        let (client, mut whole) = (self.servers.client.with_timeout(TIMEOUT), Listing::default());
+        for &(collection, fields) in collections {
             let fields = fields.split(' ').collect::<Vec<_>>().join("&fields=");
-            let path = format!("/v2.0/{collection}?fields=id&fields=description&fields={fields}");
-            let mut marker = Some(String::new());
-            while let Some(from) = marker {
-                let request = Request::get(format!("{path}&limit={OBJECTS_PER_PAGE}{from}"));
-                let page: Value =
-                    client.settle(0, &request, TIMEOUT).await.into_result()?.json()?;
-                let name = collection.replace('-', "_");
-                let objects = list(&page[&name]);
-                for object in objects {
-                    let resource = id_of(object).and_then(|id| resources.get(&id).copied());
-                    self.note_listed(object, resource, &mut listing);
-                    stored.note(collection, object);
-                }
-                let has_more = list(&page[name + "_links"]).iter().any(|it| it["rel"] == "next");
-                let last = objects.last().filter(|_| has_more).and_then(|it| it["id"].as_str());
-                marker = last.map(|id| format!("&marker={id}"));
+            let first =
+                format!("fields=id&fields=description&fields={fields}&limit={OBJECTS_PER_PAGE}");
+            let (mut next, mut pages) = (Some(first), JoinSet::new());
+            let name = collection.replace('-', "_");
+            while let Some(query) = next {
+                let request = Request::get(format!("/v2.0/{collection}?{query}"));
+                let reply = client.settle(server, &request, TIMEOUT).await.into_result()?;
+                next = next_query(&reply.body, &name)?;
+                let (driver, stored, resources, name) =
+                    (self.clone(), stored.clone(), resources.clone(), name.clone());
+                pages.spawn_blocking(move || {
+                    let (page, mut listing) = (reply.json::<Value>()?, Listing::default());
+                    for object in list(&page[&name]) {
+                        let resource = id_of(object).and_then(|id| resources.get(&id).copied());
+                        driver.note_listed(object, resource, &mut listing);
+                        stored.lock().note(collection, object);
+                    }
+                    anyhow::Ok(listing)
+                });
+            }
+            for listing in pages.join_all().await {
+                whole.merge(listing?);
             }
         }
-        Ok(listing)
+        Ok(whole)
     }
 
     /// `resource` is what was saved under the object's id, if anything was.
@@ -186,6 +222,15 @@ impl ApiDriver {
         absent.iter().for_each(|&key| _ = all.entry(key).or_insert(nothing.clone()));
         Some(fields)
     }
+}
+
+/// The query of the page that follows this one. It skips the objects, which takes a fraction of the time of parsing them.
+fn next_query(page: &[u8], name: &str) -> Result<Option<String>> {
+    let page: HashMap<&str, &RawValue> = serde_json::from_slice(page)?;
+    let Some(links) = page.get(&*format!("{name}_links")) else { return Ok(None) };
+    let links: Vec<Value> = serde_json::from_str(links.get())?;
+    let next = links.iter().find(|it| it["rel"] == "next");
+    Ok(next.and_then(|it| Some(it["href"].as_str()?.split_once('?')?.1.to_owned())))
 }
 
 pub(super) fn list(value: &Value) -> &[Value] {

@@ -1,6 +1,6 @@
 //! Making and deleting whole tenants, and loading all that exist at the start.
 
-use std::net::Ipv4Addr;
+use std::{convert::Infallible, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
@@ -15,18 +15,24 @@ use super::{
     expected::{Family, Resource},
     writer::{Write, WritePolicy},
 };
+use crate::phases::announce;
 
 const TENANTS_AT_ONCE: usize = 192;
 /// A large tenant's writes share transactions only if several are in flight.
-const WRITES_AT_ONCE_PER_TENANT: usize = 16;
-const OBJECTS_PER_REQUEST: usize = 100;
+const WRITES_AT_ONCE_PER_TENANT: usize = 128;
+/// Unless their objects would be more than this.
+const OBJECTS_AT_ONCE_PER_TENANT: usize = 2000;
+const OBJECTS_PER_REQUEST: usize = 250;
+/// All that is read of a new object.
+const WANTED_FIELDS: &str = "?fields=id&fields=security_group_rules";
 const WAIT_MS: u32 = 4000;
+const LINE_PERIOD: Duration = Duration::from_secs(10);
 
 type Done = Result<(), String>;
 
 impl ApiDriver {
     /// Makes every object that exists at the start.
-    pub async fn load(&self) -> Result<()> {
+    pub async fn load(self: &Arc<Self>) -> Result<()> {
         self.reserve_floating_ips().await?;
         if self.plan.is_dual_stack() {
             self.create_subnet_pool().await?;
@@ -36,12 +42,24 @@ impl ApiDriver {
         for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
             floating[self.plan.vm(ip.vm).tenant as usize].push(index);
         }
-        let loads =
-            (0..).zip(floating).map(|(tenant, floating)| self.load_tenant(tenant, floating));
+        let loads = (0..).zip(floating).map(|(tenant, floating)| {
+            let driver = self.clone();
+            let load = async move { driver.load_tenant(tenant, floating).await };
+            async move { tokio::spawn(load).await.map_err(|error| error.to_string())? }
+        });
         let loads: Vec<_> = loads.collect();
-        let loaded =
-            stream::iter(loads).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>().await;
-        loaded.map_err(|reason| anyhow!("cannot load the tenants: {reason}"))
+        let loading = stream::iter(loads).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>();
+        tokio::select! {
+            loaded = loading => loaded.map_err(|reason| anyhow!("cannot load the tenants: {reason}")),
+            never = self.show_loading() => match never {},
+        }
+    }
+
+    async fn show_loading(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(LINE_PERIOD).await;
+            announce(&format!("{} objects so far", self.expected.lock().count()));
+        }
     }
 
     /// Takes the plan's floating IPs out of the pool from which routers get their addresses.
@@ -194,7 +212,8 @@ impl ApiDriver {
         let create = |resources: &[Resource]| {
             let objects: Option<_> =
                 resources.iter().map(|&resource| self.creation(resource)).collect();
-            let write = objects.and_then(|objects| Write::create(tenant, objects));
+            let mut write = objects.and_then(|objects| Write::create(tenant, objects));
+            write.iter_mut().for_each(|it| it.request.path += WANTED_FIELDS);
             write
                 .map(Some)
                 .ok_or_else(|| format!("the API gave no id for what {:?} needs", resources[0]))
@@ -205,8 +224,10 @@ impl ApiDriver {
 
     /// A `None` is a write that has nothing to do.
     async fn write_all(&self, writes: Vec<Option<Write>>, policy: WritePolicy<'_>) -> Done {
+        let objects = writes.iter().flatten().map(|it| it.sets.len()).fold(1, usize::max);
+        let at_once = (OBJECTS_AT_ONCE_PER_TENANT / objects).clamp(1, WRITES_AT_ONCE_PER_TENANT);
         let writes: Vec<_> =
             writes.into_iter().flatten().map(|write| self.write(write, policy)).collect();
-        stream::iter(writes).buffer_unordered(WRITES_AT_ONCE_PER_TENANT).try_collect().await
+        stream::iter(writes).buffer_unordered(at_once).try_collect().await
     }
 }

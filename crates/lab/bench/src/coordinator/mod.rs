@@ -5,10 +5,7 @@ mod faults;
 mod notifier;
 mod progress;
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures_util::future::{join_all, join3};
@@ -23,6 +20,7 @@ use crate::{
     clock::Clock,
     link::{Down, Ending, Hub, Reports, Up},
     machine::shard_map,
+    phases::{Phases, announce},
     results::{CoordinatorResult, MachineResult},
     site::Site,
 };
@@ -41,12 +39,12 @@ pub(crate) async fn coordinate(
     hub: &Arc<Hub>,
     mut reports: Reports,
     cluster: &SetOnce<Cluster>,
+    mut phases: Phases,
 ) -> Result<Vec<MachineResult>> {
-    let mut steps = Steps { since: hub.epoch, taken: Vec::new() };
     let (plan, fleet) = (&site.plan, &site.plan.spec.fleet);
-    eprintln!("starting {} hosts and {} gateways", fleet.hosts, fleet.gateways);
+    announce(&format!("starting the control plane and {} gateways", fleet.gateways));
     let threads = reports.gather("started", pick!(Up::Started { threads } => threads)).await?;
-    steps.done("processes started");
+    phases.done("control plane and gateways started");
 
     let cluster = cluster.wait().await;
     let api_driver = Arc::new(ApiDriver::new(
@@ -56,17 +54,21 @@ pub(crate) async fn coordinate(
         cluster.public_network().await?,
     ));
     api_driver.load().await?;
+    phases.done("objects loaded");
+    hub.tell_all(Down::StartHosts);
+    reports.gather("started its hosts", pick!(Up::HostsStarted => ())).await?;
+    phases.done(&format!("{} hosts started", fleet.hosts));
     let floods = WriteFlood::prepare(plan, cluster.admin()).await?;
     let balanced = BalancedProject::prepare(site, cluster.admin()).await?;
-    steps.done("objects loaded");
     api_driver.await_hosts().await?;
-    steps.done("hosts caught up");
+    phases.done("hosts caught up");
     let start_and_load_s = hub.epoch.elapsed().as_secs_f64();
 
     let shard_map = shard_map(site, &threads);
     tell_ports(site, hub, &api_driver, &shard_map, &threads);
     reports.gather("attached its guests", pick!(Up::Attached => ())).await?;
-    steps.done("guests attached");
+    phases.done("guests attached");
+    let start_steps_s = phases.taken.clone();
 
     let origin = hub.epoch.elapsed() + lead_time(plan) + START_MARGIN;
     hub.tell_all(Down::Origin(origin.as_micros() as Micros));
@@ -92,7 +94,7 @@ pub(crate) async fn coordinate(
         never = progress::show(&stage) => match never {},
     };
 
-    eprintln!("checking the API's history and the agents' logs");
+    phases.done("played");
     api_driver.journal.lock().floods = floods;
     api_driver.journal.lock().balancers = balancers;
     let acks = api_driver.journal.lock().acks.clone();
@@ -102,13 +104,15 @@ pub(crate) async fn coordinate(
     let stored_tables = api_driver.check_history(tunnels.collect()).await;
     let unsynced = check_syncs(cluster, &api_driver).await;
     let store_elections = cluster.store_term().await.saturating_sub(first_term);
+    phases.done("the API's history checked");
     let mut results =
         reports.gather("sent its result", pick!(Up::Result(result) => *result)).await?;
+    phases.done("results gathered");
     results[0].coordinator = Some(CoordinatorResult {
         workload: site.workload.clone(),
         journal: std::mem::take(&mut api_driver.journal.lock()),
         start_and_load_s,
-        start_steps_s: steps.taken,
+        start_steps_s,
         control_bytes: costs.control_bytes,
         store_watches: costs.store_watches,
         stored_tables,
@@ -143,20 +147,6 @@ async fn check_syncs(cluster: &Cluster, api_driver: &ApiDriver) -> Findings {
         });
     }
     found
-}
-
-/// Times and announces the steps of starting.
-struct Steps {
-    since: Instant,
-    taken: Vec<(String, f64)>,
-}
-
-impl Steps {
-    fn done(&mut self, step: &str) {
-        let seconds = std::mem::replace(&mut self.since, Instant::now()).elapsed().as_secs_f64();
-        eprintln!("{step} in {seconds:.1} s");
-        self.taken.push((step.to_owned(), seconds));
-    }
 }
 
 fn tell_ports(

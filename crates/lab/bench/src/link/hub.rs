@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meshgate_workload::Micros;
 use parking_lot::Mutex;
 use tokio::{
@@ -15,12 +15,14 @@ use tokio::{
 };
 
 use super::{Down, Encoded, Inbox, Spoke, Up, encode, receive, spawn_writer};
-use crate::site::Site;
+use crate::{phases::announce, site::Site};
 
 /// All machines may connect in the same moment.
 const BACKLOG: u32 = 4096;
 /// How long the slowest machine may take over one step of starting or finishing.
 const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+/// How often a step says which machines it waits for.
+const REMINDER_GAP: Duration = Duration::from_secs(10);
 
 /// Speaks to every machine.
 pub(crate) struct Hub {
@@ -156,10 +158,16 @@ impl Reports {
     ) -> Result<Vec<T>> {
         let deadline = Instant::now() + STEP_TIMEOUT;
         let mut said: Vec<_> = (0..self.machines).map(|_| None).collect();
+        let mut remind_at = Instant::now() + REMINDER_GAP;
         while let Some(missing) = said.iter().position(Option::is_none) {
-            let next = tokio::time::timeout_at(deadline.into(), self.next()).await;
-            let (machine, message) =
-                next.with_context(|| format!("machine {missing} has not {step}; see its output"))??;
+            let Ok(next) = tokio::time::timeout_at(remind_at.into(), self.next()).await else {
+                ensure!(remind_at < deadline, "machine {missing} has not {step}; see its output");
+                let count = said.iter().filter(|it| it.is_none()).count();
+                announce(&format!("machine {missing} has not {step} yet; {count} in all have not"));
+                remind_at += REMINDER_GAP;
+                continue;
+            };
+            let (machine, message) = next?;
             said[machine] = said[machine].take().or(pick(message));
         }
         Ok(said.into_iter().flatten().collect())

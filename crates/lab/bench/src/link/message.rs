@@ -17,8 +17,10 @@ pub(crate) enum Up {
     Joined,
     /// What it sent and received in one round of the trial.
     Tried(Counts),
-    /// Its agents are in service, and it will emulate its guests on this many threads.
+    /// All its processes but the hosts are in service, and it will emulate its guests on this many threads.
     Started { threads: u32 },
+    /// So are its hosts.
+    HostsStarted,
     /// What time is it?
     Ping,
     /// Its guests are attached, and it knows the time.
@@ -42,7 +44,9 @@ pub(crate) enum Down {
     Trial { capacities: Vec<f64>, at: Micros },
     /// The trial is over, and the run is dealt by these.
     Dealt(Vec<f64>),
-    /// Every object exists. These are all machines' threads, and the ports of this one's VMs.
+    /// Every object exists. Hosts wait for this, since a large tenant's snapshot has a sixth of the bytes of its changes.
+    StartHosts,
+    /// Every host has every object. These are all machines' threads, and the ports of this one's VMs.
     Loaded { threads: Vec<u32>, ports: Vec<(VmIx, Uuid)> },
     /// The coordinator's time, since the link opened.
     Pong(Micros),

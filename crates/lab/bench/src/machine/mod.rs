@@ -36,6 +36,7 @@ use crate::{
     Switch,
     clock::Clock,
     link::{Down, Ending, Spoke, Up},
+    phases::Phases,
     report,
     results::{HeldTables, MachineResult},
     site::Site,
@@ -61,15 +62,24 @@ pub(crate) async fn play(
     cluster: &SetOnce<Cluster>,
     cgroup: Option<&Cgroup>,
 ) -> Result<MachineResult> {
+    let mut phases = Phases::of_machine(site);
     let _ = cluster.set(share::start(site).await?);
     let cluster = cluster.wait().await;
     let pinger = underlay::Pinger::bind(site)?;
     let bare_sync = measure_sync(site).await;
     spoke.say(Up::Started { threads: share::threads(site) });
-    let generator = attach_guests(site, cluster, spoke).await?;
+    phases.done("all but the hosts started");
+    spoke.expect(pick!(Down::StartHosts => ())).await?;
+    phases.done("objects loaded");
+    cluster.start_hosts().await?;
+    cluster.schedule_own_threads();
+    spoke.say(Up::HostsStarted);
+    phases.done("its hosts started");
+    let generator = attach_guests(site, cluster, spoke, &mut phases).await?;
     let counters_before = meter::counters(cluster).await;
     let epoch = spoke.measure_epoch().await?;
     spoke.say(Up::Attached);
+    phases.done("guests attached");
 
     let origin = spoke.expect(pick!(Down::Origin(origin) => origin)).await?;
     let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
@@ -95,9 +105,12 @@ pub(crate) async fn play(
         never = send_heartbeats(site, spoke, &generator, clock) => match never {},
     };
 
+    phases.done("played");
     let stats = spawn_blocking(move || generator.finish()).await?;
     let (applies, tunnel_hops) = read_logs(site, cluster, clock, ending, downtime).await?;
+    phases.done("logs checked");
     let tables = HeldTables::new(cluster.digests().await);
+    phases.done("tables read");
     let later = spoke.measure_epoch().await?;
     let drift = later.at.max(epoch.at) - later.at.min(epoch.at);
     let pss = cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
@@ -138,9 +151,15 @@ async fn measure_sync(site: &Site) -> Option<Micros> {
     spawn_blocking(move || disk::bare_sync(&folder)).await.ok()?.ok()
 }
 
-async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<Arc<Generator>> {
+async fn attach_guests(
+    site: &Site,
+    cluster: &Cluster,
+    spoke: &Spoke,
+    phases: &mut Phases,
+) -> Result<Arc<Generator>> {
     let (threads, ports) =
         spoke.expect(pick!(Down::Loaded { threads, ports } => (threads, ports))).await?;
+    phases.done("all hosts caught up");
     let config = Config {
         plan: site.plan.clone(),
         shard_map: shard_map(site, &threads),

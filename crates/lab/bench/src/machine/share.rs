@@ -22,6 +22,7 @@ const MEMBERS_QUOTAS: &str = "public_address=-1,port=-1,security_group_rule=-1,s
 /// A timed change's probes take as much of a thread as this many connections.
 const CONNECTIONS_PER_TIMED_CHANGE: f64 = 180.0;
 
+/// The hosts are left for later.
 pub(super) async fn start(site: &Site) -> Result<Cluster> {
     let dir = folder(site);
     if dir.exists() {
@@ -58,9 +59,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         },
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };
-    let cluster = Cluster::start(options).await?;
-    cluster.schedule_own_threads();
-    Ok(cluster)
+    Cluster::start_without_hosts(options).await
 }
 
 /// Removes the store's disks and the keys. What the processes logged is kept.

@@ -26,6 +26,24 @@ impl Cluster {
     /// Machines may start in any order. Each registers its own agents once the API answers, and
     /// machine 0 creates the public network.
     pub async fn start(options: Options) -> Result<Self> {
+        let cluster = Self::start_control_plane(options).await?;
+        cluster.bring_up(&[Role::Gateway, Role::Host]).await?;
+        Ok(cluster)
+    }
+
+    /// The same, but the hosts are only registered, until [`start_hosts`](Self::start_hosts).
+    pub async fn start_without_hosts(options: Options) -> Result<Self> {
+        let cluster = Self::start_control_plane(options).await?;
+        cluster.bring_up(&[Role::Gateway]).await?;
+        Ok(cluster)
+    }
+
+    /// Returns when this machine's hosts are in service.
+    pub async fn start_hosts(&self) -> Result<()> {
+        self.bring_up(&[Role::Host]).await
+    }
+
+    async fn start_control_plane(options: Options) -> Result<Self> {
         let cluster = blocking(|| Self::prepare(options)).await?;
         let options = cluster.options();
         if options.control_cuts {
@@ -50,7 +68,6 @@ impl Cluster {
                 .or_else(unless_epoch_awaits_gateways)
                 .context("cannot create the public network")?;
         }
-        cluster.bring_up(&[Role::Gateway, Role::Host]).await?;
         Ok(cluster)
     }
 
