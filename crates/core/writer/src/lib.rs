@@ -30,6 +30,7 @@ mod readiness;
 mod releases;
 mod seen;
 mod settings;
+mod shared_catalog;
 mod space;
 mod tap_names;
 mod ties;

@@ -35,6 +35,11 @@ impl View {
         self.present.contains_key(&host)
     }
 
+    /// The agents that a relay has, in order of id.
+    pub fn present(&self) -> impl Iterator<Item = HostId> {
+        self.present.keys().copied()
+    }
+
     /// What this server may conclude about an agent.
     pub fn presence(&self, agent: HostId) -> Presence {
         let has_left = self.departed.contains(&agent);

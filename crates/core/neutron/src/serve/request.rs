@@ -96,6 +96,11 @@ impl Request {
         }
     }
 
+    /// Whether it reads the [`Catalog`](crate::Catalog).
+    pub fn is_list(&self) -> bool {
+        matches!(self.route, Route::Collection(..)) && !self.is_write()
+    }
+
     /// Whether it asks for a load balancer's statistics. Its reply then only names the `hosts` to ask, and the `listeners`.
     pub fn needs_statistics(&self) -> bool {
         matches!(self.route, Route::Action(_, action, _) if action.class == Class::Statistics)

@@ -2,9 +2,9 @@
 //!
 //! Nova activates or deletes a prepared binding once, or never.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use meshgate_model::{Change, Generation, ObjectRef};
+use meshgate_model::{Change, Generation, HostId, ObjectRef};
 use meshgate_neutron::{Whereabouts, state::Port};
 
 use crate::View;
@@ -20,7 +20,8 @@ pub(super) struct UnfinishedMoves {
     /// When this server first saw that each had happened.
     since: BTreeMap<(ObjectRef, Generation), Duration>,
     /// When it saw each prepared, for as long as the new host has been connected since, and has listed no device.
-    unbegun: BTreeMap<(ObjectRef, Generation), Duration>,
+    /// By that host.
+    unbegun: BTreeMap<HostId, BTreeMap<(ObjectRef, Generation), Duration>>,
 }
 
 impl UnfinishedMoves {
@@ -30,20 +31,26 @@ impl UnfinishedMoves {
         for &(id, _) in &change.records {
             let port = tenant.get::<Port>(id).map(|it| &it.object);
             let is_placed_now = port.is_some_and(|it| it.placement() == change.head.version);
-            let key = port.and_then(|it| Some((tenant.object_ref(id), it.prepared?.generation)));
-            if let Some(key) = key.filter(|&key| is_placed_now && lacks_new_device(view, key)) {
-                self.unbegun.insert(key, now);
+            let Some(to) = port.and_then(|it| it.prepared) else { continue };
+            let key = (tenant.object_ref(id), to.generation);
+            if is_placed_now && lacks_new_device(view, key) {
+                self.unbegun.entry(to.host.id).or_default().insert(key, now);
             }
         }
     }
 
-    pub fn review_unbegun(&mut self, view: &View, now: Duration) {
-        self.unbegun.retain(|&key, at| now < *at + PLUG_TIME && lacks_new_device(view, key));
+    /// Looks at the moves to these `hosts`.
+    pub fn review_unbegun(&mut self, view: &View, hosts: RangeInclusive<HostId>, now: Duration) {
+        let ended = self.unbegun.extract_if(hosts, |_, moves| {
+            moves.retain(|&key, at| now < *at + PLUG_TIME && lacks_new_device(view, key));
+            moves.is_empty()
+        });
+        ended.for_each(drop);
     }
 
     /// The moves to end now.
     pub fn next_round(&mut self, view: &View, now: Duration) -> Vec<(ObjectRef, Generation)> {
-        self.review_unbegun(view, now);
+        self.review_unbegun(view, HostId(0)..=HostId(u64::MAX), now);
         let devices = view.devices.values().flat_map(|list| list.iter());
         let sighted = devices.filter_map(|it| Some((it.port, it.has_guest_during?)));
         let (before, mut due) = (std::mem::take(&mut self.since), Vec::new());
@@ -53,10 +60,10 @@ impl UnfinishedMoves {
                 continue;
             };
             let key = (id, to.generation);
+            let is_unbegun = self.unbegun.get(&to.host.id).is_some_and(|it| it.contains_key(&key));
             match view.whereabouts(id, port) {
                 // The old host only doubts, and the guest cannot have left it.
-                Whereabouts::FellBack
-                    if during != to.generation && self.unbegun.contains_key(&key) => {}
+                Whereabouts::FellBack if during != to.generation && is_unbegun => {}
                 Whereabouts::FellBack => due.push(key),
                 Whereabouts::Moved => {
                     let since = before.get(&key).copied().unwrap_or(now);

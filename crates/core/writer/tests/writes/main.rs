@@ -7,6 +7,7 @@ mod contention;
 mod device_names;
 mod hold_down;
 mod limits;
+mod lists;
 mod mending;
 mod nova;
 mod outcomes;

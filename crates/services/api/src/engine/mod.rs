@@ -21,7 +21,7 @@ use meshgate_store::Store;
 use meshgate_telemetry::Health;
 use meshgate_writer::{Answer, RequestContext, Seen, Settings, View, Write};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{Mutex, mpsc, oneshot, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -42,6 +42,8 @@ const LOAD_CHECK_PAUSE: Duration = Duration::from_millis(200);
 const REFUSAL_TIME: Duration = Duration::from_millis(200);
 /// A larger store takes so long to read that calls are better off at another server.
 const LARGE_STORE_BYTES: u64 = 32 << 20;
+/// A list first enters into the catalog the changes of this long at most.
+const CATALOG_GAP: Duration = Duration::from_millis(50);
 const MAX_QUEUED_EVENTS: usize = 1024;
 
 /// The latest view, once the store has been read, and relays and agents have been heard.
@@ -59,6 +61,8 @@ pub struct Engine {
     is_loaded: watch::Sender<bool>,
     queues: WriteQueues,
     outbox: Outbox,
+    /// Held while the catalog catches up, so that only one thread is blocked by that.
+    cataloguing: Mutex<()>,
     started: Instant,
 }
 
@@ -114,9 +118,11 @@ impl Engine {
             is_loaded,
             queues,
             outbox,
+            cataloguing: Mutex::default(),
             started,
         });
         tasks.spawn(follower::run(engine.clone(), relays, seen, inbox, publisher, health));
+        tasks.spawn(engine.clone().keep_catalog_close());
         engine
     }
 
@@ -210,6 +216,22 @@ impl Engine {
             let message = "The store has no majority or cannot be reached. Try again later.";
             Error::unavailable(self.why_unreadable().as_deref().unwrap_or(message))
         })
+    }
+
+    /// The latest view, once its lists are quick.
+    pub async fn view_for_lists(&self) -> Arc<View> {
+        let _turn = self.cataloguing.lock().await;
+        let view = self.latest().unwrap_or_default();
+        with_effort(Effort::Heavy, || view.for_lists()).into()
+    }
+
+    async fn keep_catalog_close(self: Arc<Self>) -> anyhow::Result<()> {
+        let mut entered = Revision::ZERO;
+        loop {
+            drop(self.view_when(|view| view.revision() != entered).await);
+            entered = self.view_for_lists().await.revision();
+            sleep(CATALOG_GAP).await;
+        }
     }
 
     pub fn read(&self, view: &View, request: &Request, base_url: &str) -> Response {

@@ -27,13 +27,12 @@ pub struct Time {
 /// The sure time follows the time of day, but never backwards, and no faster than the uptime.
 pub fn advance(db: &Connection, Reading { time_of_day, uptime }: Reading) -> Result<Time> {
     let uptime = uptime.as_millis() as i64;
-    let sure = db.query_row(
+    let mut advance = db.prepare_cached(
         "UPDATE clock SET sure_ms = max(sure_ms, min(?1, sure_ms + ?2 - ifnull((SELECT uptime_ms FROM opening), ?2)))
          RETURNING sure_ms",
-        (time_of_day.as_millisecond(), uptime),
-        |row| row.get(0),
     )?;
-    db.execute("UPDATE opening SET uptime_ms = ?", [uptime])?;
+    let sure = advance.query_row((time_of_day.as_millisecond(), uptime), |row| row.get(0))?;
+    db.prepare_cached("UPDATE opening SET uptime_ms = ?")?.execute([uptime])?;
     let sure = Timestamp::from_millisecond(sure)?;
     Ok(Time {
         sure: sure.min(time_of_day),

@@ -36,7 +36,8 @@ pub fn interrupt(db: &Connection) -> Result<()> {
 
 /// Call it before anything is dated `now`.
 pub fn enter(db: &Connection, now: i64) -> Result<()> {
-    let latest: Option<i64> = db.query_row("SELECT latest FROM era", [], |row| row.get(0))?;
+    let latest: Option<i64> =
+        db.prepare_cached("SELECT latest FROM era")?.query_row([], |row| row.get(0))?;
     if latest > Some(now) {
         // If nothing was logged under a later date, the present has lasted since then by either clock.
         let unchanged =
@@ -63,7 +64,7 @@ pub fn enter(db: &Connection, now: i64) -> Result<()> {
         }
         interrupt(db)?;
     }
-    db.execute("UPDATE era SET latest = ?", [now])?;
+    db.prepare_cached("UPDATE era SET latest = ?")?.execute([now])?;
     Ok(())
 }
 

@@ -20,6 +20,8 @@ const OPENING: &str =
     "CREATE TEMP TABLE opening AS SELECT NULL AS uptime_ms, NULL AS covered_until";
 
 const PAGE_BYTES: u64 = 4_096;
+/// More than a ledger has, so that none is parsed twice.
+const CACHED_STATEMENTS: usize = 64;
 const MAX_QUEUED_JOBS: usize = 16;
 
 type Job = Box<dyn FnOnce(Result<Transaction<'_>>) -> bool + Send>;
@@ -76,6 +78,7 @@ pub fn limit(bytes: u64) -> String {
 fn open(path: &Path, schema: &str) -> Result<Connection> {
     DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(path))?;
     let connection = Connection::open(path)?;
+    connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
     prepare(&connection, schema).map(|()| connection)
 }
 

@@ -221,6 +221,11 @@ impl Ledger {
         };
         let has_device = |id| view.devices(id).map(|it| it.iter().next().is_some());
         last.idle.retain(|&id| has_device(id) != Some(true));
+        // This is asked every second, and going through the fleet's records takes milliseconds.
+        let is_new = |id: HostId| !id.is_gateways() && !last.heard.contains(&id);
+        if whom == Whom::Newcomers && !view.present().any(is_new) {
+            return Ok(());
+        }
         let is_asked = |id| whom == Whom::All || view.is_present(id) && !last.heard.contains(&id);
         let hosts = view.hosts().filter(|(id, host)| host.role == HostRole::Host && is_asked(*id));
         let enrolment =
