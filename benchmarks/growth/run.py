@@ -10,18 +10,21 @@ Steps run in the order given, and a later call may go on with the same cluster:
   starts  how long one more relay, and one more API server, take to be healthy
   join    how long --hosts hosts that start empty take to get their config from one relay
   lists   how long Nova's and Horizon's lists take
+  churn   what changes to the largest tenant cost at each of --rates, while --hosts hosts follow it on one relay
   down    stops the cluster
 
 It exits with 1 if a figure misses its target. The targets are for a million ports.
 """
 
 import argparse
+import asyncio
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+import churn
 import lists
 import tenants
 from cluster import Cluster, cpu_s, memory_mib
@@ -49,19 +52,32 @@ def starts(cluster: Cluster, _: argparse.Namespace) -> bool:
     return all(met)
 
 
-def join(cluster: Cluster, args: argparse.Namespace) -> bool:
+def crowd(cluster: Cluster, args: argparse.Namespace, relay: str) -> list[str]:
+    """The command that plays --hosts hosts."""
     command = [args.crowd] if args.crowd else ["cargo", "bench", "-q", "-p", "meshgate-cli", "--bench", "join", "--"]
     # With no arguments it does nothing, once it is built.
     subprocess.run(command, cwd=ROOT, check=True)
     every = tenants.Grown.load(cluster).hosts // args.hosts
+    return [*command, *map(str, [cluster.folder / "secret", relay, args.hosts, every])]
+
+
+def join(cluster: Cluster, args: argparse.Namespace) -> bool:
     with cluster.spare("relay-0") as relay:
-        before, words = cpu_s(relay.pid), [cluster.folder / "secret", relay.listen, args.hosts, every]
-        said = subprocess.check_output([*command, *map(str, words)], cwd=ROOT, text=True)
+        command, before = crowd(cluster, args, relay.listen), cpu_s(relay.pid)
+        said = subprocess.check_output(command, cwd=ROOT, text=True)
         seconds, megabytes, reading, objects = map(float, said.split(","))
         cpu = f"the relay's CPU {cpu_s(relay.pid) - before:.1f} s"
         print(f"{args.hosts} hosts start empty: {seconds:.2f} s; {megabytes:.2f} MB each; {cpu}; {memory_mib(relay.pid)}")
         print(f"one of them unpacks and decodes its {objects:.0f} objects in {reading:.2f} s")
     return seconds <= JOIN_TARGET_S
+
+
+def change(cluster: Cluster, args: argparse.Namespace) -> bool:
+    relay = cluster.process("relay-0")["command"]
+    command = [*crowd(cluster, args, relay[relay.index("--listen") + 1]), "stay"]
+    with subprocess.Popen(command, cwd=ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as hosts:
+        assert hosts.stdout and hosts.stdout.readline(), "the hosts have not joined"
+        return False not in [asyncio.run(churn.run(cluster, rate, args.seconds)) for rate in args.rates]
 
 
 STEPS: dict[str, Step] = {
@@ -70,6 +86,7 @@ STEPS: dict[str, Step] = {
     "starts": starts,
     "join": join,
     "lists": lambda cluster, _: lists.run(cluster),
+    "churn": change,
     "down": lambda cluster, _: cluster.down(),
 }
 
@@ -80,6 +97,8 @@ def main() -> int:
     parser.add_argument("--bin", type=Path, default=ROOT / "bin", help="the programs that this call starts")
     parser.add_argument("--times", type=float, default=10)
     parser.add_argument("--hosts", type=int, default=500)
+    parser.add_argument("--rates", type=lambda text: [int(it) for it in text.split(",")], default=[500, 1000, 2000])
+    parser.add_argument("--seconds", type=float, default=20, help="for each of those rates")
     parser.add_argument("--crowd", help="a build of crates/cli/benches/join.rs, to use in place of `cargo bench`")
     parser.add_argument("steps", nargs="+", choices=STEPS, metavar="STEP")
     args = parser.parse_args()

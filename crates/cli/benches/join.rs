@@ -3,17 +3,20 @@
 //!
 //! Each has its own TLS stream and takes in every byte. A real host unpacks those on a machine of its own. Here only
 //! the first does, after the clock has stopped, and that gives a third and a fourth figure: its seconds, and its objects.
+//!
+//! With a further word `stay` they print a line once all have their config, and then confirm every change until the input ends.
 
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "a benchmark")]
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Instant;
 
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_pki::{Authority, Credentials, Secret, control_name};
 use meshgate_sync::follow::{Follower, Parts};
-use meshgate_wire::stream::{MAX_DOWN_BYTES, ToAgent, take_message};
+use meshgate_wire::stream::{FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
 use mio::{Events, Poll, Token, net::TcpStream};
 use rustls::{ClientConfig, ClientConnection};
 
@@ -21,7 +24,7 @@ const THREADS: usize = 3;
 
 fn main() {
     let args = Vec::from_iter(std::env::args().skip(1).filter(|it| it != "--bench"));
-    let [secret, relay, hosts, every] = &args[..] else { return };
+    let [secret, relay, hosts, every, stay @ ..] = &args[..] else { return };
     let authority = Authority::fleet(&Secret::load(secret.as_ref()).unwrap()).unwrap();
     let [hosts, every] = [hosts, every].map(|it| it.parse::<usize>().unwrap());
     let (relay, dir) = (relay.parse().unwrap(), tempfile::tempdir().unwrap());
@@ -30,9 +33,18 @@ fn main() {
         Credentials::load(dir.path()).unwrap().client_config()
     }));
     let began = Instant::now();
+    let crowds = configs.chunks(hosts.div_ceil(THREADS));
+    let all_served = (!stay.is_empty()).then(|| Barrier::new(crowds.len() + 1));
     let crowds = std::thread::scope(|scope| {
-        let crowds = configs.chunks(hosts.div_ceil(THREADS));
-        let threads = Vec::from_iter(crowds.map(|it| scope.spawn(move || join(it, relay))));
+        let all_served = all_served.as_ref();
+        let threads =
+            Vec::from_iter(crowds.map(|it| scope.spawn(move || join(it, relay, all_served))));
+        if let Some(all_served) = all_served {
+            all_served.wait();
+            println!("joined");
+            std::io::stdin().lines().for_each(drop);
+            std::process::exit(0);
+        }
         Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
     });
     let (seconds, began) = (began.elapsed().as_secs_f64(), Instant::now());
@@ -41,8 +53,12 @@ fn main() {
     println!("{seconds},{megabytes},{},{objects}", began.elapsed().as_secs_f64());
 }
 
-/// Returns how many bytes they were all sent, and those of the first.
-fn join(configs: &[Arc<ClientConfig>], relay: SocketAddr) -> (usize, Vec<u8>) {
+/// Returns how many bytes they were all sent, and those of the first. With a barrier, it waits at that instead, and goes on.
+fn join(
+    configs: &[Arc<ClientConfig>],
+    relay: SocketAddr,
+    mut all_served: Option<&Barrier>,
+) -> (usize, Vec<u8>) {
     let mut poll = Poll::new().unwrap();
     let mut channels = Vec::from_iter(configs.iter().enumerate().map(|(at, config)| {
         let tls = ClientConnection::new(config.clone(), control_name()).unwrap();
@@ -52,25 +68,36 @@ fn join(configs: &[Arc<ClientConfig>], relay: SocketAddr) -> (usize, Vec<u8>) {
         Some(channel)
     }));
     let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; 8 * SCRATCH_BYTES]);
-    let (mut waiting, mut bytes, mut first) = (channels.len(), 0, Vec::new());
-    while waiting > 0 {
+    let (mut waiting, mut bytes, mut first) =
+        (BTreeSet::from_iter(0..channels.len()), 0, Vec::new());
+    let stays = all_served.is_some();
+    while stays || !waiting.is_empty() {
+        all_served.take_if(|_| waiting.is_empty()).map(Barrier::wait);
         let _ = poll.poll(&mut events, None);
         for Token(at) in events.iter().map(|it| it.token()) {
             while let Some(channel) = &mut channels[at] {
                 let heard = channel.receive_some(&mut scratch, MAX_DOWN_BYTES, 1).unwrap();
                 channel.flush().unwrap();
-                let (mut rest, mut is_served) = (channel.inbox(), false);
+                let (mut rest, mut owed) = (channel.inbox(), 0);
                 while let Some((message, length)) = take_message(rest, MAX_DOWN_BYTES).unwrap() {
                     assert!(!matches!(message, ToAgent::Refused(_)), "{message:?}");
-                    is_served |= matches!(message, ToAgent::Batch(batch) if batch.current);
+                    if let ToAgent::Batch(batch) = message {
+                        owed += usize::from(batch.confirm);
+                        if batch.current {
+                            waiting.remove(&at);
+                        }
+                    }
                     rest = &rest[length..];
                 }
                 let used = channel.inbox().len() - rest.len();
-                first.extend_from_slice(&channel.inbox()[..if at == 0 { used } else { 0 }]);
+                first.extend_from_slice(
+                    &channel.inbox()[..if at == 0 && !stays { used } else { 0 }],
+                );
                 channel.consume(used);
                 bytes += used;
-                if is_served {
-                    (channels[at], waiting) = (None, waiting - 1);
+                (0..owed).for_each(|_| channel.send(&FromAgent::Applied).unwrap());
+                if !stays && !waiting.contains(&at) {
+                    channels[at] = None;
                 } else if heard == 0 {
                     break;
                 }
