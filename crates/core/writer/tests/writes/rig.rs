@@ -164,6 +164,8 @@ impl Rig {
         }
         let seen = self.store.log.partition_point(|c| c.revision <= cache.view().revision());
         self.store.log[seen..].iter().for_each(|commit| cache.apply(commit, self.now).unwrap());
+        // A server soon does so too, so this work counts as a write's and not as the next list's.
+        drop(cache.view().for_lists());
     }
 
     /// Runs one server until it has this answer. Its feed moves only after it has tried.
