@@ -47,6 +47,7 @@ counters! {
     FirewallLogSkipped = "firewall_log_skipped": "Verdicts that were not logged, because their tenant had too many",
     VerdictsRepeated = "verdicts_repeated": "Verdicts that came from a worker's cache, and not from the pipeline",
     Held = "held": "Packets that waited for config, a move or a first fragment",
+    ResetsSent = "resets_sent": "Resets to the senders of TCP segments whose connection is lost",
     Inbound = "inbound": "Packets sent on from the outside to a host",
     Outbound = "outbound": "Packets sent on from a host to the outside",
     Hairpinned = "hairpinned": "Packets from a VM to a public address of this cloud",

@@ -121,6 +121,23 @@ impl LocalPort {
         })
     }
 
+    /// Whether its guest runs here, and a TCP connection that has no flow here will never get one from another table.
+    pub fn awaits_no_flow(&self, now: Time) -> bool {
+        let has_whole_past = match self.table() {
+            Some(table) => {
+                table.is_serving()
+                    && table.past.lacks.is_none()
+                    && table.past.datagrams != Coverage::Presumed
+                    && (table.past.is_complete || self.ownership().is_imported)
+            }
+            None => self.attachment().guest().is_some() && self.ownership().is_imported,
+        };
+        let import = &self.machine.import;
+        // A guest that is being moved may yet fall back.
+        let is_moving = self.config.as_ref().is_none_or(|it| it.prepared.is_some());
+        has_whole_past && !is_moving && !import.is_in_doubt(now) && !import.has_overflow()
+    }
+
     /// Whether a packet that NAT has no flow or port for may be about to get one.
     pub fn is_recovering(&self, now: Time) -> bool {
         let lacks_nothing = |table: &NatTable| {

@@ -10,7 +10,10 @@ pub mod ndp;
 use std::net::Ipv4Addr;
 
 use meshgate_model::Mac;
-use meshgate_wire::packet::{ARP_BYTES, Arp, ArpOperation, ETHERNET_BYTES, EtherType, Ethernet};
+use meshgate_wire::packet::{
+    ARP_BYTES, Arp, ArpOperation, ETHERNET_BYTES, EtherType, Ethernet, FlowKey, IpHeader,
+    TCP_BYTES, TcpFlags, protocol,
+};
 
 pub use self::icmp::{IcmpError, echo_reply, icmp_error};
 
@@ -55,5 +58,27 @@ fn arp_frame(destination: Mac, arp: &Arp) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
     let mut frame = [0; _];
     frame[..ETHERNET_BYTES].copy_from_slice(&link.to_bytes());
     frame[ETHERNET_BYTES..].copy_from_slice(&arp.to_bytes());
+    frame
+}
+
+/// A frame without data. A datagram has no use for the flags and the numbers.
+pub fn bare_frame(
+    link: Ethernet,
+    key: FlowKey,
+    flags: TcpFlags,
+    [sequence, acknowledgement]: [u32; 2],
+) -> Vec<u8> {
+    let FlowKey { source, destination, protocol, .. } = key;
+    let ports = [key.source_port, key.destination_port].map(u16::to_be_bytes);
+    let tcp = [
+        sequence.to_be_bytes(),
+        acknowledgement.to_be_bytes(),
+        [(TCP_BYTES as u8 / 4) << 4, flags.0, 0xff, 0xff],
+        [0; 4],
+    ];
+    let rest = if protocol == protocol::TCP { tcp.as_flattened() } else { &[0; 4] };
+    let mut frame = link.to_bytes().to_vec();
+    IpHeader { source, destination, protocol, ttl: TTL }
+        .write(&mut frame, &[ports.as_flattened(), rest]);
     frame
 }

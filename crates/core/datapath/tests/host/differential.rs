@@ -456,7 +456,8 @@ impl Run {
         let is_report = |seen: &Packet| {
             matches!(seen.kind, Kind::Error(..)) && !matches!(packet.kind, Kind::Error(..))
         };
-        let arrival = arrival.filter(|(_, seen)| !is_report(seen));
+        let is_reset = |to, seen: &Packet| to == party && is_reset_for(seen, &packet);
+        let arrival = arrival.filter(|(to, seen)| !is_report(seen) && !is_reset(*to, seen));
         if let Some(to) = self.must_arrive(party, &packet).filter(|_| is_fresh) {
             self.counts[0] += 1;
             if arrival.as_ref().map(|it| it.0) != Some(to) {

@@ -7,6 +7,7 @@
 //! | 1: within 3 s | `deadline` |
 //! | 2: never to another tenant | `isolation`, `rests`, `sharing` |
 //! | 3: same translation, same verdict | `connections` and `verdicts`, with `policy` |
+//! | 3: no reset for a connection that could go on | `resets` |
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
 //! | a broadcast reaches its network once, and a virtual IP its master | `segments` |
@@ -25,6 +26,7 @@ pub mod limits;
 pub mod nonces;
 pub mod order;
 mod policy;
+pub mod resets;
 pub mod rests;
 pub mod segments;
 pub mod sharing;

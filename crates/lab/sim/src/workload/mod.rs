@@ -18,7 +18,7 @@ pub use changes::{ClientAction, Clients};
 pub use guests::{Callee, Connection, GuestAction, Guests, Party, Past, Sent, Side, is_public};
 pub use history::{History, State};
 pub use migration::MigrationStep;
-pub use packet::{DHCP_CLIENT_PORT, Packet, Protocol, Step};
+pub use packet::{DHCP_CLIENT_PORT, Packet, Protocol, Reset, Step};
 
 /// Every tenant lets anyone call the ports from the first to the second, by TCP or UDP.
 const FIRST_OPEN_PORT: u16 = 78;

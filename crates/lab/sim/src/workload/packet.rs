@@ -9,6 +9,7 @@ use meshgate_model::Mac;
 use meshgate_testkit::{self as testkit, Kind, ethernet_frame};
 
 use super::{
+    Connection,
     aliased::{with_aliases, with_real_addresses},
     segment,
 };
@@ -43,6 +44,36 @@ pub struct Packet {
     pub to: SocketAddrV4,
     /// Its whole payload: a number that no other packet has.
     pub mark: usize,
+}
+
+/// A reset that a host has made. It has no mark.
+#[derive(Clone, Copy, Debug)]
+pub struct Reset {
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    sequence: u32,
+}
+
+impl Reset {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        if let Ok((header, body)) = Ipv6Header::from_slice(bytes) {
+            return Self::parse(&with_aliases(&header, body).ok()??);
+        }
+        let (ip, _) = Ipv4Header::from_slice(bytes).ok()?;
+        let TransportSlice::Tcp(tcp) = SlicedPacket::from_ip(bytes).ok()?.transport? else {
+            return None;
+        };
+        (tcp.rst() && tcp.payload().is_empty()).then(|| Self {
+            from: SocketAddrV4::new(ip.source.into(), tcp.source_port()),
+            to: SocketAddrV4::new(ip.destination.into(), tcp.destination_port()),
+            sequence: tcp.sequence_number(),
+        })
+    }
+
+    /// Whether it has a number that the ends of this connection acknowledge.
+    pub fn has_number_of(self, connection: &Connection) -> bool {
+        self.sequence.wrapping_sub(connection.first_sequence) <= 26
+    }
 }
 
 /// Where DHCP clients listen.
@@ -82,9 +113,9 @@ impl Packet {
         with_real_addresses(&bytes).unwrap_or(bytes)
     }
 
-    /// `Ok(None)` for an ICMP error, which is a router's and no user's, and for one of [`segment`]'s.
+    /// `Ok(None)` for an ICMP error, which is a router's and no user's, for a [`Reset`], and for one of [`segment`]'s.
     pub fn parse(bytes: &[u8]) -> Result<Option<Self>, &'static str> {
-        if segment::mark_of(bytes).is_some() {
+        if segment::mark_of(bytes).is_some() || Reset::parse(bytes).is_some() {
             return Ok(None);
         }
         if let Ok((header, body)) = Ipv6Header::from_slice(bytes) {

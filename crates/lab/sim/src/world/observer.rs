@@ -22,6 +22,7 @@ use crate::{
         limits,
         nonces::Nonces,
         order::Order,
+        resets::Resets,
         rests::Rests,
         segments::Segments,
         status::{self, ActivePorts},
@@ -31,13 +32,14 @@ use crate::{
     },
     nodes::{HOLD_DOWN, Observation},
     scenario::{Fleet, Node},
-    workload::{DHCP_CLIENT_PORT, Packet, Party, Side, is_public},
+    workload::{DHCP_CLIENT_PORT, Packet, Party, Reset, Side, is_public},
 };
 
 pub struct Checks {
     pub writes: Writes,
     pub order: Order,
     isolation: Isolation,
+    resets: Resets,
     rests: Rests,
     connections: Connections,
     verdicts: Verdicts,
@@ -68,6 +70,7 @@ impl Checks {
             writes: Writes::default(),
             order: Order::new(fleet),
             isolation: Isolation::default(),
+            resets: Resets::default(),
             rests: Rests::default(),
             connections: Connections::default(),
             verdicts: Verdicts::default(),
@@ -231,6 +234,13 @@ impl World {
             return verdict;
         }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
+        if let Some(reset) = Reset::parse(bytes)
+            && party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent))
+            && self.checks.resets.delivered(party, reset, &self.guests.connections, self.io.now)
+        {
+            self.coverage.count(party.map_or("reset for the outside", |_| "reset for a guest"));
+            return Ok(());
+        }
         if party.and_then(|vm| self.answer_check(agent, vm, bytes)).is_some() {
             return Ok(());
         }
@@ -325,6 +335,7 @@ impl World {
         }
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent));
         if is_expected && is_there {
+            self.checks.resets.arrived(sent, connection)?;
             self.guests.receive((party, packet), version, &self.history, &mut self.io);
         }
         let all = &self.guests.connections;

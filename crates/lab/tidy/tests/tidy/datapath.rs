@@ -27,7 +27,7 @@ const HOST: &[&str] = &[
     "contact context floor addresses bridge metering neighbours qos renewal",
     "local sightings",
     "balancer",
-    "cuts stage",
+    "cuts resets stage",
     "recovery segment",
     "egress control tunnel wire",
     "ingress repeat",

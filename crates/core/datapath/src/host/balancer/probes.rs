@@ -13,7 +13,7 @@ use std::{
 
 use meshgate_model::{Generation, Id, Monitor, ObjectRef};
 use meshgate_wire::{
-    packet::{Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol},
+    packet::{Ethernet, FlowKey, TcpFlags, Transport, protocol},
     proxy::{CLIENT_PORTS, Check},
 };
 
@@ -31,6 +31,7 @@ use crate::{
     },
     pipeline::{BALANCER_PORTS, SPARE_BALANCER_PORTS, View},
     ports::Phase,
+    services::bare_frame,
     time::Millis,
 };
 
@@ -39,8 +40,6 @@ const PORTS: u32 = 1_000;
 
 /// How long after a sign of life the guest's ICMP error may come. It may have had to resolve the VIP first.
 const ERROR_TIME: Millis = Millis(100);
-
-const TTL: u8 = 64;
 
 /// What has become of a check on this host.
 pub(super) enum Probe {
@@ -86,28 +85,6 @@ impl Target {
     }
 }
 
-/// A frame without data. A datagram has no use for the flags and the numbers.
-fn frame(
-    link: Ethernet,
-    key: FlowKey,
-    flags: TcpFlags,
-    [sequence, acknowledgement]: [u32; 2],
-) -> Vec<u8> {
-    let FlowKey { source, destination, protocol, .. } = key;
-    let ports = [key.source_port, key.destination_port].map(u16::to_be_bytes);
-    let tcp = [
-        sequence.to_be_bytes(),
-        acknowledgement.to_be_bytes(),
-        [(TCP_BYTES as u8 / 4) << 4, flags.0, 0xff, 0xff],
-        [0; 4],
-    ];
-    let rest = if protocol == protocol::TCP { tcp.as_flattened() } else { &[0; 4] };
-    let mut frame = link.to_bytes().to_vec();
-    IpHeader { source, destination, protocol, ttl: TTL }
-        .write(&mut frame, &[ports.as_flattened(), rest]);
-    frame
-}
-
 /// A copy of a flow may have old numbers. So a member is asked for its own with a keepalive, and the client's
 /// retransmission is judged by the answer.
 pub fn keepalive(view: &View, key: &FlowKey, refused: Transport) -> Option<Vec<u8>> {
@@ -115,7 +92,7 @@ pub fn keepalive(view: &View, key: &FlowKey, refused: Transport) -> Option<Vec<u
     let (flow, link) = view.flow_with_old_numbers(key, refused)?;
     // The guest's own firewall may drop a segment that acknowledges what it has never sent.
     let numbers = [flow.keepalive_sequence(), tcp.acknowledgement];
-    Some(frame(link, flow.translated(Side::Peer), TcpFlags::ACK, numbers))
+    Some(bare_frame(link, flow.translated(Side::Peer), TcpFlags::ACK, numbers))
 }
 
 fn source_port(number: u32) -> u16 {
@@ -179,7 +156,7 @@ impl Monitors {
         };
         cx.effects.push(SideEffect::ReportToVm(Reply {
             port: target.port,
-            frame: frame(link, key, TcpFlags::SYN, [number, 0]).into(),
+            frame: bare_frame(link, key, TcpFlags::SYN, [number, 0]).into(),
         }));
         if protocol != protocol::TCP {
             self.awaiting_guest.insert((target.port, member.id));
@@ -219,7 +196,7 @@ impl Monitors {
                 Transport::Tcp(tcp) => {
                     let is_open = tcp.flags.has(TcpFlags::SYN);
                     if is_open && !is_taken {
-                        let reset = self::frame(
+                        let reset = bare_frame(
                             link.reversed(),
                             key.reversed(),
                             TcpFlags::RST,

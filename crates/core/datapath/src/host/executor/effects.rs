@@ -90,6 +90,8 @@ impl Executor {
                     output.tunnel(config, gateway, &header, &frame, sink);
                 }
             }
+            SideEffect::Emit(target, frame) => self.emit_own(target, frame, sink),
+            SideEffect::ConfirmConfig(tenant, after) => config.freshness.hurry(tenant, after),
             SideEffect::Address(port, event) => self.address_event(port, event, sink),
             SideEffect::ReplicateOnce(..) if self.queues.is_draining => {}
             SideEffect::ReplicateOnce(replication, frame) => {

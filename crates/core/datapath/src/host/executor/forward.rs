@@ -96,6 +96,20 @@ impl Executor {
         Ok(())
     }
 
+    /// Sends a frame that this host has made.
+    pub(super) fn emit_own(&mut self, mut target: Target, frame: Vec<u8>, sink: &mut dyn Sink) {
+        match (self.choose_gateway(&mut target), target) {
+            (Err(reason), _) => self.output.stats.drops.count(reason),
+            (_, Target::Host(to, header)) if Some(to.id) == self.config.id() => {
+                self.enqueue(Entry::Port { header, from: to.tunnel }, frame);
+            }
+            (_, Target::Host(to, header)) => {
+                self.output.tunnel(&self.config, to, &header, &frame, sink)
+            }
+            _ => debug_assert!(false, "it is for no agent"),
+        }
+    }
+
     /// For a frame that waits for its turn. If it is a first fragment, the others must queue right behind it:
     /// Linux gives a datagram up once 64 fragments of others have come between its own.
     #[cold]

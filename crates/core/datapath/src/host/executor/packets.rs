@@ -172,6 +172,9 @@ impl Executor {
             Verdict::Defer(Wait::Migration, ..) => return Err(DropReason::HoldFull),
             Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => {
                 self.log_denial((entry, &frame), reason, sink);
+                if let Verdict::Drop(DropReason::NoFlow | DropReason::FlowCut) = verdict {
+                    self.reset_if_lost((entry, &frame), sink);
+                }
                 return Err(reason);
             }
             Verdict::Recirculate { entry: next, skip } => {
@@ -253,6 +256,14 @@ impl Executor {
             Kind::Replicated => self.bridge.take_as_proof(&view!(self), verdict, frame),
             _ => verdict,
         }
+    }
+
+    #[cold]
+    fn reset_if_lost(&mut self, dropped: (&Entry, &Frame), sink: &mut dyn Sink) {
+        let mut effects = mem::take(&mut self.side_effects);
+        self.resets.consider(&view!(self), dropped, &mut effects);
+        self.apply_side_effects(&mut effects, sink);
+        self.side_effects = effects;
     }
 
     fn defer(

@@ -132,6 +132,10 @@ pub enum SideEffect {
     ToWire(ObjectRef, Vec<u8>),
     /// An ICMP error for the outside, with its tunnel header.
     ReportOutside(Header, Vec<u8>),
+    /// A frame that this host has made in a local port's name, for another port or the outside.
+    Emit(Target, Vec<u8>),
+    /// Asks for a proof that the config was the store's after that time. This tenant's packets wait for it.
+    ConfirmConfig(TenantId, Time),
     /// News of an address that this port may have. The port need not be local.
     Address(ObjectRef, AddressEvent),
     /// Copies this frame, unless it has been decided before and has waited since.

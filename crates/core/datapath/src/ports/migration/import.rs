@@ -59,6 +59,11 @@ impl Import {
         self.doubted_at.is_some_and(|at| now < at + WHOLE_AFTER)
     }
 
+    /// Whether open connections wait for room in the flow table.
+    pub fn has_overflow(&self) -> bool {
+        !self.overflow.is_empty()
+    }
+
     /// Whether the table that the guest's lacks may be about to come.
     pub fn expects_parent(&self, now: Time) -> bool {
         self.table_wait.is_some_and(|(_, heard)| now < heard + IMPORT_TIMEOUT)

@@ -21,6 +21,10 @@ pub struct Overflow {
 }
 
 impl Overflow {
+    pub fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
     pub fn keep(&mut self, flow: Flow) {
         let is_open = flow.protocol() == protocol::TCP
             && matches!(flow.state(), State::Established | State::HalfClosed);

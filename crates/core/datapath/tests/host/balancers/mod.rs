@@ -694,3 +694,20 @@ fn a_new_route_for_an_outside_clients_address_refuses_only_its_new_connections()
         );
     }
 }
+
+#[test]
+fn a_client_is_reset_when_its_member_has_lost_the_connection_or_is_deleted() {
+    for is_deleted in [false, true] {
+        let mut site = Site::new(false, 2);
+        let Connection { client, server, request, .. } =
+            site.world.connect(site.client, VIP, TCP).unwrap();
+        let &(member, vm) = site.members.iter().find(|it| server == it.1.into()).unwrap();
+        match is_deleted {
+            true => site.world.edit(|cloud| cloud.delete(member)),
+            false => site.world.restart(site.world.cloud.runs_on[&vm], Disk::Empty),
+        }
+        site.world.discover(vm);
+        site.world.wait(1_000);
+        assert!(crate::resets::is_reset(&mut site.world, client, &request), "{is_deleted}");
+    }
+}

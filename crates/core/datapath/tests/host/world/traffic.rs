@@ -29,6 +29,12 @@ pub struct Connection {
     pub response: Packet,
 }
 
+/// Whether it is the reset with which a host answers that segment of a lost connection.
+pub fn is_reset_for(seen: &Packet, segment: &Packet) -> bool {
+    let Kind::Tcp(_, _, acknowledged) = segment.kind else { return false };
+    (seen.from, seen.to, &seen.kind) == (segment.to, segment.from, &Kind::tcp("R", acknowledged, 0))
+}
+
 impl World {
     /// From a port that has not been used before.
     pub fn packet(&mut self, from: impl Into<Party>, to: &str, kind: Kind) -> Packet {
@@ -159,8 +165,10 @@ impl World {
         (from, packet): (Party, &Packet),
         (to, reverse): (Party, &Packet),
     ) -> bool {
-        let arrival =
-            self.send(from, packet).filter(|(_, seen)| !matches!(seen.kind, Kind::Error(..)));
+        let is_refusal = |(party, seen): &(Party, Packet)| {
+            matches!(seen.kind, Kind::Error(..)) || *party == from && is_reset_for(seen, packet)
+        };
+        let arrival = self.send(from, packet).filter(|it| !is_refusal(it));
         arrival.is_some_and(|(party, seen)| {
             assert_eq!(
                 (party, seen.from, seen.to),
