@@ -337,7 +337,8 @@ fn subjects(
     // A balancer's own port has a say, and so has any middlebox that the outside might pose to.
     let may_pose =
         peer == End::OUTSIDE.port && flow.opener == Side::Peer && tenant.ports.has_forwarders();
-    if is_balanced || may_pose {
+    // A direct return relies on the director, and on the way there.
+    if is_balanced || may_pose || peer != flow.peer {
         subjects.push(Subject::Anything);
     }
     // Only datagrams leave a member that has failed.

@@ -74,7 +74,8 @@ impl<'a> View<'a> {
             && is_gone()
     }
 
-    fn holder(&self, network: Id, address: IpAddr) -> Option<Id> {
+    /// The port that has just this address, and is not merely the next hop for it.
+    pub(super) fn holder(&self, network: Id, address: IpAddr) -> Option<Id> {
         let ports = &self.tenant.ports;
         let found =
             ports.exact_owner(network, address).or_else(|| ports.neighbour(network, address));

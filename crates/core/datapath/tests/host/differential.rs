@@ -160,6 +160,10 @@ impl Run {
                 self.opened.contains(&(vm, ends, peer, out))
                     && self.rules_allow(vm, ends, peer, out)
             })
+            // Conntrack knows an answer by its addresses alone, whichever port its call has passed.
+            || self.opened.iter().any(|it| {
+                (it.0, it.1, it.3) == (vm, ends, !out) && self.rules_allow(vm, ends, it.2, !out)
+            })
     }
 
     fn with_address(&self, address: Ipv4Addr) -> Option<ObjectRef> {
