@@ -164,6 +164,10 @@ pub struct Limits {
     /// NAT ports that a VM may grow to
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().most)]
     pub nat_max_ports: u32,
+    /// Gives each new router this fixed number of public addresses for source NAT, unless its request names
+    /// a `snat_address_count`. With 1 it keeps one address, as in Neutron [default: it takes more as it needs them]
+    #[arg(long, value_name = "N", env = "MESHGATE_SNAT_ADDRESS_COUNT", value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub snat_address_count: Option<u16>,
     /// How long a released public address rests between tenants, once every gateway has confirmed
     /// that. With less than the default, late replies to its old owner can reach the new one. Less
     /// than 500 counts as 500, so that packets which a gateway has already sent on can arrive
@@ -199,6 +203,7 @@ impl Limits {
                 spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().spare),
                 large_spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().large_spare),
                 most: self.nat_max_ports,
+                addresses: self.snat_address_count,
             },
         }
     }

@@ -164,3 +164,23 @@ fn a_vm_that_gets_no_range_at_first_has_one_a_second_after_it_could() {
     world.wait(1_000);
     assert!(!world.cloud.ranges(vm).is_empty());
 }
+
+#[test]
+fn a_vm_takes_a_second_address_only_while_its_first_is_full_towards_that_server() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let home = world.edit(|cloud| {
+        let other = cloud.grant(256, RangeState::Active);
+        let ranges = &mut cloud.detail(vm).ranges;
+        ranges[0].last = ranges[0].first + 7;
+        ranges.push(meshgate_model::NatRange { address: ip("198.18.7.7").into(), ..other });
+        ranges[0].address
+    });
+    for (protocol, server) in [(TCP, SERVER), (TCP, "203.0.113.9:81"), (UDP, SERVER)] {
+        for number in 0..12 {
+            let seen = world.connect(vm, server, protocol).unwrap().response.to;
+            assert_eq!(home == *seen.ip(), number < 8, "{protocol:?} {server} {number}");
+        }
+    }
+}

@@ -11,7 +11,8 @@ use crate::{
     ClaimLimits, Claims, Edit, Error, Guard, PublicSubnet, Tenant,
     resources::public,
     state::{
-        Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router, Subnet,
+        Blocks, FIRST_PORT, GROWTH_BLOCKS, Key, Kind, NatAddress, PublicAddress, RetiredRanges,
+        Router, Subnet,
     },
 };
 
@@ -59,6 +60,13 @@ pub(crate) fn match_count(edit: &mut Edit<'_>, router: Id) -> Result<(), Error> 
 pub(super) fn with_room(tenant: &Tenant, router: Id) -> impl Iterator<Item = IpAddr> {
     gateway(tenant, router).into_iter().flat_map(move |own| {
         std::iter::once(own.address.into()).chain(tenant.nat_space.with_room(router))
+    })
+}
+
+/// The same for those that may have more free blocks than are kept for growth.
+pub(super) fn open(tenant: &Tenant, router: Id) -> impl Iterator<Item = IpAddr> {
+    gateway(tenant, router).into_iter().flat_map(move |own| {
+        std::iter::once(own.address.into()).chain(tenant.nat_space.open(router))
     })
 }
 
@@ -170,9 +178,10 @@ pub(crate) fn give_back_surplus(edit: &mut Edit<'_>, router: Id) {
 /// room. With less it would soon take one again.
 fn surplus(tenant: &Tenant, router: Id) -> Vec<IpAddr> {
     let free = |address| tenant.nat_space.of(address).free;
-    let room: u32 = with_room(tenant, router).map(free).sum();
-    let spare = room.saturating_sub(Blocks::ALL / 2) / Blocks::ALL;
-    let empty = tenant.nat_space.with_room(router).filter(|&address| free(address) == Blocks::ALL);
+    let room: u32 = open(tenant, router).map(|it| free(it).saturating_sub(GROWTH_BLOCKS)).sum();
+    let whole = Blocks::ALL - GROWTH_BLOCKS;
+    let spare = room.saturating_sub(Blocks::ALL / 2 - GROWTH_BLOCKS) / whole;
+    let empty = tenant.nat_space.open(router).filter(|&address| free(address) == Blocks::ALL);
     empty.rev().take(spare as usize).collect()
 }
 

@@ -21,7 +21,7 @@ mod types;
 pub use bootstrap::LAST_ID as LAST_BOOTSTRAP_ID;
 pub use index::Key;
 pub(crate) use index::keys;
-pub(crate) use nat_space::{BLOCK_PORTS, Blocks, FIRST_PORT, NatSpace};
+pub(crate) use nat_space::{BLOCK_PORTS, Blocks, FIRST_PORT, GROWTH_BLOCKS, NatSpace};
 pub use qos::*;
 pub(crate) use quotas::Quota;
 pub use quotas::{ParseQuotasError, Quotas};

@@ -10,6 +10,10 @@ pub(crate) const BLOCK_PORTS: u32 = meshgate_model::NAT_BLOCK_PORTS as u32;
 
 /// Ports below this are never used: servers treat them as privileged.
 pub(crate) const FIRST_PORT: u32 = 1024;
+
+/// The free blocks that each address keeps for the VMs that are on it, so that they can grow without a second address.
+pub(crate) const GROWTH_BLOCKS: u32 = 128;
+
 const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
 
 /// A router can have a thousand addresses, nearly all full, so nothing here walks them all.
@@ -21,6 +25,8 @@ pub(crate) struct NatSpace {
     further: OrdMap<IpAddr, (Id, Id)>,
     /// Those of `further` that have a free block.
     with_room: OrdMap<(Id, Id), IpAddr>,
+    /// Those that have more than [`GROWTH_BLOCKS`].
+    open: OrdMap<(Id, Id), IpAddr>,
 }
 
 /// One address. Its two sums let a search pass over it without looking at its blocks.
@@ -65,6 +71,11 @@ impl NatSpace {
         self.with_room.range((router, Id(0))..=(router, Id(u64::MAX))).map(|(_, &address)| address)
     }
 
+    /// The same for those with room for further VMs.
+    pub fn open(&self, router: Id) -> impl DoubleEndedIterator<Item = IpAddr> {
+        self.open.range((router, Id(0))..=(router, Id(u64::MAX))).map(|(_, &address)| address)
+    }
+
     pub fn add_further(&mut self, router: Id, record: Id, address: IpAddr) {
         self.further.insert(address, (router, record));
         self.note_room(address);
@@ -72,6 +83,7 @@ impl NatSpace {
 
     pub fn remove_further(&mut self, router: Id, record: Id, address: IpAddr) {
         self.with_room.remove(&(router, record));
+        self.open.remove(&(router, record));
         if self.further.get(&address) == Some(&(router, record)) {
             self.further.remove(&address);
         }
@@ -79,10 +91,9 @@ impl NatSpace {
 
     fn note_room(&mut self, address: IpAddr) {
         let Some(&place) = self.further.get(&address) else { return };
-        if self.of(address).free > 0 {
-            self.with_room.insert(place, address);
-        } else {
-            self.with_room.remove(&place);
+        let free = self.of(address).free;
+        for (index, kept) in [(&mut self.with_room, 0), (&mut self.open, GROWTH_BLOCKS)] {
+            _ = if free > kept { index.insert(place, address) } else { index.remove(&place) };
         }
     }
 }

@@ -90,7 +90,7 @@ fn a_busy_router_shows_its_further_addresses_and_gives_them_back() {
     let vm = json!({"network_id": network, "binding:host_id": "host-1"});
     api.sign_in("admin").ok("POST ports", json!({"ports": vec![vm; 250]}));
     let gateway = api.show("router", &router)["external_gateway_info"].take();
-    assert_eq!(gateway["external_fixed_ips"].as_array().unwrap().len(), 3);
+    assert_eq!(gateway["external_fixed_ips"].as_array().unwrap().len(), 4);
     api.set("router", &router, json!({"external_gateway_info": gateway}));
     assert_eq!(api.records(), 0);
     api.set("router", &router, json!({"external_gateway_info": null}));

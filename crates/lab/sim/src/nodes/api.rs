@@ -26,7 +26,7 @@ pub const HOLD_DOWN: Duration = meshgate_model::MIN_HOLD_DOWN;
 
 /// With ranges so small that a burst of connections outgrows one.
 pub fn settings(server: u64) -> Settings {
-    let ranges = RangeSizes { active: 64, spare: 64, large_spare: 64, most: 512 };
+    let ranges = RangeSizes { active: 64, spare: 64, large_spare: 64, most: 512, addresses: None };
     Settings { server, ranges, hold_down: HOLD_DOWN, ..<_>::default() }
 }
 

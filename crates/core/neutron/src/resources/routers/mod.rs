@@ -79,7 +79,8 @@ fn remove_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object = model::Router { up: true, ..Default::default() };
     let zone_hints = zones::read_hints(edit.cloud, call.fields)?;
-    edit.put(id, Router { common, object, zone_hints, ..Router::default() });
+    let snat_address_count = edit.claims.range_sizes().addresses;
+    edit.put(id, Router { common, object, zone_hints, snat_address_count, ..Router::default() });
     update(edit, id, call)
 }
 
