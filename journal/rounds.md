@@ -74,7 +74,15 @@ The same steady run, with df0affb7 in the place of 728a20ff, on another such mac
 | its CPU for a connection, µs | 1,281; 1,065; 1,025 | 1,191; **1,100; 1,083** |
 
 The first pair ran while the machine was disturbed. In the other two, `corvale` was a little slower, and took 3 to 6% more CPU. The old build also did better here than above, so the machine may explain part of the earlier loss, and the later rule for the config log the rest.
-The burst and the higher rates were not run again, so their wrong packets stay untraced. The target of 100 ms is still missed.
+The target of 100 ms is still missed.
+
+### The wrong packets of late hosts
+
+To trace those, 777e8ba8 ran the same workload with 60 hosts, 200 changes a second and 1,500 connections a second, while a script let some agents run for only 0.3 to 3 ms at a time. The benchmark knew of no fault.
+In six runs that starved all hosts, some hosts, the gateways or both, agents fell 6 to 15 s behind, and 8,600 to 305,000 changes were applied late. Nothing leaked, and nothing was mistranslated.
+
+One packet was wrongly allowed. A VM's probe reached its own tenant's deleted VM on the same host, whose address had gone to a new VM, at a host that was seconds behind. No peer or gateway was on that way, so no floor could stop it.
+That is promise 1's deadline missed for lack of CPU, and no second bug. The 5,797 fit that, but their examples were not kept. **The mistranslations did not come again, and stay untraced.**
 
 ## What a host does for a change
 
