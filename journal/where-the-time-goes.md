@@ -167,3 +167,12 @@ In a typical second before the burst, the median change of the second run took 6
 | [zones 2](runs/0.5.0/zones-2.md) | 150 | 3,036; 3,234 | 59; 707 | 0 | 4; 119 | failed |
 
 **The target of 300 ms is missed by ten times.** The slowest are moves of floating IPs, at just over 3 s, which fits a wait for the lost zone's gateways. That was not traced. The six printed violations all began in the ten seconds after the zone came back, and bare packets took up to 2 s in that run.
+
+## Four questions for many machines
+
+Each needs more cores than one machine has, or real round trips between the control processes.
+
+1. Does `region` finish, now that its hosts start after its objects are loaded, and where does its time go?
+2. Do the full load and the churn still hold with the new queues, and does a short stall of a relay still move crowds?
+3. What does a lost zone cost the others now?
+4. After a power cut, how soon do 90,000 VMs talk again, with all store members and with one dead?
