@@ -51,7 +51,7 @@ pub fn denial(
             let side = if header.marks.is_handed_back() { Side::Vm } else { Side::Peer };
             (ObjectRef { tenant: header.tenant, id: header.destination.port }, side)
         }
-        Entry::Tunnel { .. } | Entry::Unproved(_) => return None,
+        Entry::Tunnel { .. } | Entry::Unproved(_) | Entry::Message { .. } => return None,
     };
 
     let packet = frame.packet().filter(|_| has_logs(host.config, port))?.key();

@@ -5,9 +5,14 @@
 
 use std::{net::IpAddr, time::Duration};
 
+use meshgate_model::TenantId;
+
 use super::{
     backlog::{Backlog, Work},
+    Arrival,
+    culprits::{Culprits, LatePackets},
     per_worker::PerWorker,
+    starvation::PROMPT,
 };
 
 /// An agent that uses this part of the CPU time that it could have is busy.
@@ -59,6 +64,8 @@ impl LinkUse {
 #[derive(Debug, Default)]
 pub struct Load {
     cpu: PerWorker<Cpu>,
+    /// `None` until some packet has been late.
+    late_packets: Option<Box<LatePackets>>,
     link_full_until: Duration,
     late_peer: Option<IpAddr>,
     /// By the latest round trip, a long queue stands on all paths.
@@ -85,6 +92,22 @@ impl Load {
     /// Call it after each turn that has left packets waiting.
     pub fn note_work(&mut self, work: Work, now: Duration) {
         self.backlog_mut(work.worker).note_work(work, now);
+    }
+
+    /// Whether to [note](Self::note_late) a packet that has just been read.
+    #[inline]
+    pub fn is_late(arrival: Arrival) -> bool {
+        arrival.waited >= PROMPT
+    }
+
+    /// Call it for a sample of the tenants' late packets and messages.
+    pub fn note_late(&mut self, tenant: TenantId, now: Duration) {
+        self.late_packets.get_or_insert_default().note(tenant, now);
+    }
+
+    /// Whose new connections are shed while a worker is starved.
+    pub(super) fn culprits(&self) -> Option<&Culprits> {
+        self.late_packets.as_ref().map(|it| it.culprits())
     }
 
     #[inline]

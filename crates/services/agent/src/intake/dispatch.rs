@@ -8,9 +8,10 @@ use std::{mem, time::Duration};
 
 use meshgate_datapath::{
     Arrival,
-    overload::{FairQueue, Queued, chargeable},
+    overload::{FairQueue, Lane, Load, Place, Queued, Sorter, Way, chargeable},
 };
-use meshgate_model::{ObjectRef, TenantId};
+use meshgate_model::TenantId;
+use meshgate_wire::tunnel::{Kind, Sealed, is_control};
 
 use super::{
     batch::Batch,
@@ -47,8 +48,11 @@ const COLD_PACKETS: usize = 8;
 /// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
 const SERVICE_TIME: Duration = Duration::from_micros(250);
 
-/// One in so many packets and bursts is sampled, to see whose work a worker does.
+/// One in so many packets and bursts is sampled, to see whose work a worker does, and whose packets are late.
 const SAMPLE_GAP: u8 = 7;
+
+/// A turn that has read so many packets has found a queue in the kernel, which all tenants share.
+const CROWDED_PACKETS: usize = 512;
 
 /// How many buffers of bursts are kept. The allocator would give their pages back to the kernel each time.
 const SPARE_BUFFERS: usize = 32;
@@ -69,7 +73,10 @@ pub struct Dispatcher {
 /// The part that works under the lock.
 #[derive(Default)]
 struct Scheduler {
-    queue: FairQueue<Kept>,
+    queue: FairQueue<(Place, Kept)>,
+    sorter: Sorter,
+    /// How many packets this turn has tried to queue.
+    sorted: usize,
     /// How many the agent has in use.
     workers: usize,
     /// [`DIRECT_TIME`] has passed in this turn.
@@ -86,8 +93,8 @@ struct Scheduler {
 enum Outcome {
     /// So many packets have come of it.
     Decided(u64),
-    /// It is to be queued for this port.
-    MustWait(ObjectRef),
+    /// It is to be queued there.
+    MustWait(Place),
 }
 
 impl Dispatcher {
@@ -96,7 +103,7 @@ impl Dispatcher {
     }
 
     #[inline]
-    pub fn queue(&self) -> &FairQueue<Kept> {
+    pub fn queue(&self) -> &FairQueue<(Place, Kept)> {
         &self.scheduler.queue
     }
 
@@ -175,14 +182,19 @@ impl Dispatcher {
                     self.pause_at = 0;
                 }
             }
-            Some(Outcome::MustWait(owner)) => scheduler.enqueue::<R>(packet, owner),
+            Some(Outcome::MustWait(place)) => scheduler.enqueue::<R>(packet, place),
             None => {}
         }
         self.count_read(packet.count(), access);
     }
 
-    /// Forwards a control message.
-    pub fn take_at_once<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
+    /// A message about a tenant takes its turn with that tenant's packets, which may have caused it. Probes,
+    /// handshakes and the fleet's own messages wait for nothing.
+    pub fn take_control<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
+        let header = Sealed::parse(packet.bytes).map(|it| *it.claimed());
+        if header.is_ok_and(|it| it.kind == Kind::State && it.tenant != TenantId::FLEET) {
+            return self.take_if(&mut packet, access, |_, _, _| true);
+        }
         self.decide_batch(access);
         access.with(|datapath, turn| {
             self.scheduler.note(&packet, turn);
@@ -222,7 +234,8 @@ impl Dispatcher {
             self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
             result
         });
-        (self.scheduler.is_long, self.pause_at) = (false, PACKETS_PER_PAUSE);
+        (self.scheduler.is_long, self.scheduler.sorted) = (false, 0);
+        self.pause_at = PACKETS_PER_PAUSE;
         (mem::take(&mut self.count), result)
     }
 
@@ -270,7 +283,7 @@ impl Scheduler {
     ) -> bool {
         match self.offer(packet, datapath, turn) {
             Outcome::Decided(outputs) => return outputs <= 2,
-            Outcome::MustWait(owner) => self.enqueue::<R>(packet, owner),
+            Outcome::MustWait(place) => self.enqueue::<R>(packet, place),
         }
         true
     }
@@ -284,8 +297,8 @@ impl Scheduler {
     ) -> Outcome {
         self.note(packet, turn);
         self.since_sample = (self.since_sample + 1) % SAMPLE_GAP;
-        if self.since_sample == 0 && self.workers > 1 {
-            self.sample(packet, &datapath.role);
+        if self.since_sample == 0 {
+            self.sample(packet, &mut datapath.role, turn);
         }
         if !self.is_long && self.queue.is_empty()
             || self.is_uncontested(packet, &datapath.role, turn)
@@ -318,40 +331,52 @@ impl Scheduler {
             && !is_from_tun
     }
 
-    /// The kernel itself moves a TUN's flows to the worker that has their other direction.
-    #[cold]
-    fn sample<R: Role>(&mut self, packet: &Packet, role: &R) {
+    #[inline(never)]
+    fn sample<R: Role>(&mut self, packet: &Packet, role: &mut R, turn: Turn) {
+        let arrival = packet.arrival(turn);
+        if Load::is_late(arrival) {
+            let tenant = packet.owner(role).tenant;
+            role.load().note_late(tenant, turn.now);
+        }
+        // The kernel itself moves a TUN's flows to the worker that has their other direction.
         let is_from_device = matches!(packet.origin, Origin::Device(_) | Origin::Guests(_));
-        if R::HAS_VMS || !is_from_device {
+        let is_message = !is_from_device && is_control(packet.bytes);
+        if self.workers > 1 && (R::HAS_VMS || !is_from_device) && !is_message {
             self.samples.push(Sample { port: packet.owner(role), is_from_device });
         }
     }
 
-    /// The port in whose queue it may wait. `None` if that is full, or the packet is not authentic.
+    /// Where it may wait. `None` if that is full, or the packet is not authentic.
     #[inline(never)]
     fn admit<R: Role>(
-        &self,
+        &mut self,
         packet: &mut Packet,
         datapath: &mut Worker<R>,
         turn: Turn,
-    ) -> Option<ObjectRef> {
-        let owner = packet.owner(&datapath.role);
-        if !self.queue.has_room(owner) {
-            datapath.role.read_losses().queue_full += packet.count() as u64;
-            datapath.role.note_refusal(&packet.origin, packet.bytes);
-            return None;
+    ) -> Option<Place> {
+        packet.authenticate(datapath, turn).then_some(())?;
+        let (owner, role) = (packet.owner(&datapath.role), &mut datapath.role);
+        let (way, clue) = role.sort(&packet.origin, owner, packet.bytes);
+        let place = Place { owner, way, lane: self.sorter.lane(clue) };
+        self.sorted += packet.count();
+        if self.queue.has_room(place) {
+            return Some(place);
         }
-        packet.authenticate(datapath, turn).then_some(owner)
+        role.read_losses().queue_full += packet.count() as u64;
+        if self.sorted > CROWDED_PACKETS {
+            role.note_refusal(&packet.origin, packet.bytes);
+        }
+        None
     }
 
     #[inline(never)]
-    fn enqueue<R: Role>(&mut self, packet: &Packet, owner: ObjectRef) {
+    fn enqueue<R: Role>(&mut self, packet: &Packet, place: Place) {
         let mut copy = packet.tail.and_then(|_| self.spare_buffers.pop()).unwrap_or_default();
-        let kept = packet.keep(owner, &mut copy);
+        let kept = packet.keep(&mut copy);
         // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
         let is_spread =
             !R::HAS_VMS && matches!(packet.origin, Origin::Device(_)) && !kept.is_burst();
-        self.queue.push_weighted(owner, kept, copy, if is_spread { self.workers } else { 1 });
+        self.queue.push_weighted(place, (place, kept), copy, if is_spread { self.workers } else { 1 });
     }
 
     #[inline(never)]
@@ -359,11 +384,11 @@ impl Scheduler {
         let end = access.tick() + SERVICE_TIME;
         while access.now < end && !self.queue.is_empty() {
             let last = access.with(|datapath, turn| self.serve_some(datapath, turn, end));
-            let Some(Queued { context: kept, mut bytes }) = last else { return };
+            let Some(Queued { context: (place, kept), mut bytes }) = last else { return };
             let began = access.tick();
             kept.as_packet(&mut bytes, |it| it.send_burst(access.outbound()));
             access.outbound().flush_if_full();
-            self.queue.charge(kept.owner, chargeable(access.tick() - began, 0));
+            self.queue.charge(place, chargeable(access.tick() - began, 0));
             if kept.is_burst() && self.spare_buffers.len() < SPARE_BUFFERS {
                 bytes.clear();
                 self.spare_buffers.push(bytes);
@@ -377,19 +402,19 @@ impl Scheduler {
         datapath: &mut Worker<R>,
         mut turn: Turn,
         end: Duration,
-    ) -> Option<Queued<Kept>> {
+    ) -> Option<Queued<(Place, Kept)>> {
         let (mut last, mut outputs) = (None, 0);
         for _ in 0..PACKETS_PER_PAUSE {
             let has_served = self.queue.serve_one(|queued| {
-                let (Queued { context: kept, bytes }, began) = (last.insert(queued), turn.now);
+                let (Queued { context: (_, kept), bytes }, began) = (last.insert(queued), turn.now);
                 outputs = kept.as_packet(bytes, |mut it| it.decide(datapath, turn));
                 turn.now = clock::now();
                 chargeable(turn.now - began, outputs)
             });
-            if let Some(Queued { context: kept, .. }) = &last
-                && datapath.role.is_overdue(kept.arrival(turn))
+            if let Some(Queued { context: waiting, .. }) = &last
+                && is_overdue(waiting, &datapath.role, turn)
             {
-                turn.now = self.drop_overdue(kept.owner, &mut datapath.role, turn);
+                turn.now = self.drop_overdue(waiting.0, &mut datapath.role, turn);
             }
             let outbound = &datapath.uplink.outbound;
             let must_send = outputs > 2 || outbound.burst.is_some() || outbound.is_full();
@@ -400,17 +425,27 @@ impl Scheduler {
         last
     }
 
-    /// Drops all that a port could not be served in time, and returns the time. One by one that would be no
+    /// Drops all of a lane that could not be served in time, and returns the time. One by one that would be no
     /// quicker than a flood fills the queue, so every packet would be overdue by its turn.
     #[cold]
-    fn drop_overdue(&mut self, owner: ObjectRef, role: &mut impl Role, turn: Turn) -> Duration {
+    fn drop_overdue(&mut self, place: Place, role: &mut impl Role, turn: Turn) -> Duration {
         let (soon, mut lost) = (Turn { now: turn.now + SERVICE_TIME, ..turn }, 0);
-        self.queue.drop_while(owner, |kept| {
-            role.is_overdue(kept.arrival(soon)).then(|| lost += kept.count()).is_some()
+        self.queue.drop_while(place, |waiting| {
+            is_overdue(waiting, role, soon).then(|| lost += waiting.1.count()).is_some()
         });
-        role.read_losses().overdue += lost;
+        match place.lane {
+            Lane::New(_) => role.read_losses().overloaded += lost,
+            Lane::Flow(_) | Lane::Strangers => role.read_losses().overdue += lost,
+        }
         let now = clock::now();
-        self.queue.charge(owner, chargeable(now - turn.now, 0));
+        self.queue.charge(place, chargeable(now - turn.now, 0));
         now
     }
+}
+
+/// A message is taken however long it has waited.
+#[inline]
+fn is_overdue((place, kept): &(Place, Kept), role: &impl Role, turn: Turn) -> bool {
+    place.way != Way::Messages
+        && role.is_overdue(kept.arrival(turn), matches!(place.lane, Lane::New(_)))
 }

@@ -13,7 +13,7 @@ use std::{
 
 use meshgate_datapath::{
     Prefetch,
-    overload::{Leftovers, MAX_WAIT},
+    overload::{Leftovers, MAX_WAIT, Way},
 };
 use meshgate_sys::{
     Frames,
@@ -135,12 +135,12 @@ impl Intake {
         }
     }
 
-    /// A VM's device is not read while its port has packets in the queue. What is left there delays no
+    /// A VM's device is not read while its own packets are in the queue. What is left there delays no
     /// other VM, and overflows at no cost to the agent.
     fn is_held_back<R: Role>(&self, source: Source, access: &mut Access<R>) -> bool {
         let Source::Device(number) = source else { return false };
         let mut port = || access.with(|it, _| it.role.owner(&Origin::Device(number), &[]));
-        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue().holds(it))
+        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue().holds(it, Way::FromPort))
     }
 
     /// See [`Dispatcher::end_turn`].

@@ -33,7 +33,6 @@ pub struct Packet<'a> {
 
 /// What is kept with the copy of a packet that waits. In that copy, the data of a burst's tail follows its head.
 pub struct Kept {
-    pub owner: ObjectRef,
     origin: Origin,
     came: Duration,
     doubt: Duration,
@@ -103,7 +102,7 @@ impl<'a> Packet<'a> {
     }
 
     /// Appends it to `copy`.
-    pub fn keep(&self, owner: ObjectRef, copy: &mut Vec<u8>) -> Kept {
+    pub fn keep(&self, copy: &mut Vec<u8>) -> Kept {
         let Self { origin, came, doubt, tail, .. } = *self;
         let (burst, data) = tail.unzip();
         copy.reserve_exact(self.bytes.len() + burst.map_or(0, |it| it.tail().bytes.into()));
@@ -111,7 +110,7 @@ impl<'a> Packet<'a> {
             .iter()
             .chain(data.unwrap_or_default())
             .for_each(|it| copy.extend_from_slice(it));
-        Kept { owner, origin, came, doubt, burst: burst.copied().map(Box::new) }
+        Kept { origin, came, doubt, burst: burst.copied().map(Box::new) }
     }
 
     /// The head has not left with its tail, so each segment needs a verdict of its own.
@@ -136,7 +135,6 @@ impl Kept {
         burst: Option<Box<Burst>>,
     ) -> Self {
         Self {
-            owner: delayed.port,
             origin: Origin::Delayed(delayed),
             came: turn,
             doubt: Duration::ZERO,

@@ -38,7 +38,7 @@ pub(super) fn take_all<'a, R: Role>(
     while let Some(mut datagram) = datagrams.next() {
         dispatcher.tunnel_bytes += datagram.bytes.len() as u64;
         if source == Source::ControlSocket {
-            dispatcher.take_at_once(packet(&mut datagram, began), access);
+            dispatcher.take_control(packet(&mut datagram, began), access);
             continue;
         }
         let next = datagrams.peek();
@@ -74,13 +74,9 @@ fn take_batch<R: Role>(
     let is_run = |datagram: &Received, next: &Received| {
         next.from == datagram.from && has_same_key(datagram.bytes, next.bytes)
     };
-    let queue = dispatcher.queue();
     let keys = access.with(|Worker { role, .. }, _| {
         let key_for = |run: &mut [Received]| {
-            let first = packet(&mut run[0], began);
-            // What will find no room is not worth decrypting.
-            (queue.is_empty() || queue.has_room(first.owner(role))).then_some(())?;
-            role.key_for(&Sealed::parse(first.bytes).ok()?)
+            role.key_for(&Sealed::parse(run[0].bytes).ok()?)
         };
         SmallVec::<[_; 16]>::from_iter(batch.chunk_by_mut(is_run).map(key_for))
     });

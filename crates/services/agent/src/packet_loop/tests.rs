@@ -5,7 +5,7 @@ use std::{fs::File, io, net::SocketAddr, os::fd::OwnedFd};
 use clap::Parser;
 use meshgate_datapath::{
     Arrival,
-    overload::{Authenticated, Load},
+    overload::{Authenticated, Clue, Load, Way},
 };
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{
@@ -47,7 +47,7 @@ impl Role for Stub {
     fn failure(&self) -> Option<&'static str> { (self.reads > 3).then_some("it is gone") }
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
     fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { std::thread::sleep(self.cost); self.received.extend(&*bytes) }
-    fn is_overdue(&self, arrival: Arrival) -> bool { arrival.waited > self.patience }
+    fn is_overdue(&self, arrival: Arrival, _: bool) -> bool { arrival.waited > self.patience }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
     fn set_current(&mut self, _: bool) {}
@@ -55,6 +55,7 @@ impl Role for Stub {
     fn heard_relay(&mut self, _: Freshness, _: Duration) {}
     fn rings(&mut self) -> Option<&mut Rings> { None }
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
+    fn sort(&self, _: &Origin, _: ObjectRef, _: &[u8]) -> (Way, Clue) { (Way::ToPort, Clue::NO_FLOW) }
     fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
     fn key_for(&mut self, _: &Sealed) -> Option<PacketKey> { None }
     fn accept_tail(&mut self, _: &Sealed, _: u16) -> bool { false }

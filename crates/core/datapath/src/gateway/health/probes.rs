@@ -206,7 +206,7 @@ impl Gateway {
         };
         let marks = Marks::Notice(Notice::Starved);
         let header = Header { kind: Kind::ProbeReply, marks, ..Header::default() };
-        let _ = self.send_sealed(host, header, &lag.to_bytes(), sink);
+        let _ = self.send_sealed(host, header, &self.admission.notice(lag), sink);
     }
 
     /// Tells a host to use another gateway.

@@ -5,6 +5,7 @@ mod bursts;
 mod cache;
 mod guests;
 mod inspect;
+mod lanes;
 mod names;
 mod proxy;
 mod qos;

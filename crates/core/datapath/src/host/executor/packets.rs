@@ -10,7 +10,7 @@ use crate::{
     Counter, DropReason, Sink,
     conntrack::Side,
     host::{
-        egress, ingress,
+        control, egress, ingress,
         queue::{Entry, Origin, Wait, Work},
         recovery, sightings, tunnel,
         verdict::{Action, Reply, SideEffect, Verdict},
@@ -41,7 +41,7 @@ impl Executor {
         }
     }
 
-    /// Takes a datagram only as far as the header of the frame that it holds for a port, if it has one.
+    /// Takes a datagram only as far as the header of the frame or message that it holds for a port, if it has one.
     pub fn authenticate(
         &mut self,
         from: SocketAddr,
@@ -54,7 +54,10 @@ impl Executor {
         }
         self.output.admission.set_time(self.output.admission.now());
         self.drain(sink);
-        if let Entry::Port { header, .. } = entry { Some(header) } else { None }
+        match entry {
+            Entry::Port { header, .. } | Entry::Message { header, .. } => Some(header),
+            _ => None,
+        }
     }
 
     /// Empties the work queue.
@@ -113,15 +116,18 @@ impl Executor {
             }
             Entry::Tunnel { from } => {
                 match tunnel::open(&self.config, &mut self.output, from, bytes) {
-                    Ok(opened) => self.decapsulate(opened, entry, bytes, &mut effects, sink),
+                    Ok(opened) => self.decapsulate(opened, entry, bytes, sink),
                     Err(reason) => tunnel::reject(&self.config, reason, bytes, &mut effects),
                 }
+            }
+            Entry::Message { ref header, from } => {
+                control::decide(&self.view(), header, from, bytes, &mut effects)
             }
             Entry::Wire { port } => {
                 frame = self.parse(bytes);
                 self.decide_from_wire(port, &frame, &mut effects)
             }
-            Entry::Unproved(opened) => self.decapsulate(opened, entry, bytes, &mut effects, sink),
+            Entry::Unproved(opened) => self.decapsulate(opened, entry, bytes, sink),
         };
         self.apply_side_effects(&mut effects, sink);
         self.side_effects = effects;

@@ -10,12 +10,10 @@ use super::Executor;
 use crate::{
     DropReason, Sink,
     host::{
-        control,
         queue::{Entry, Wait},
         tunnel,
-        verdict::{SideEffect, Verdict},
+        verdict::Verdict,
     },
-    overload::Lag,
     time::Time,
     tunnel::{Opened, Taken},
 };
@@ -44,7 +42,6 @@ impl Executor {
         opened: Opened,
         entry: &mut Entry,
         datagram: &[u8],
-        effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,
     ) -> Verdict {
         let (from, Header { tenant, sender, .. }) = (opened.from, *opened.sealed.claimed());
@@ -73,9 +70,7 @@ impl Executor {
         }
         match header.kind {
             Kind::ProbeReply if header.marks == Marks::Notice(Notice::Starved) => {
-                if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {
-                    self.output.admission.hear_gateway(header.sender, lag);
-                }
+                self.output.admission.hear_gateway(header.sender, &datagram[HEADER_BYTES..]);
                 Verdict::Local(None)
             }
             Kind::ProbeReply => {
@@ -104,7 +99,7 @@ impl Executor {
                 Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
             }
             Kind::State => {
-                control::decide(&self.view(), &header, from, &datagram[HEADER_BYTES..], effects)
+                Verdict::Recirculate { entry: Entry::Message { header, from }, skip: HEADER_BYTES }
             }
             Kind::Probe => DropReason::Unsupported.into(),
         }

@@ -18,7 +18,7 @@ use std::{
 use meshgate_datapath::{
     Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
     VerdictCache, Wire,
-    overload::{Authenticated, Load},
+    overload::{Authenticated, Clue, Load, Way},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
@@ -28,7 +28,7 @@ use meshgate_wire::{
     offload::{Burst, Tail},
     proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
-    tunnel::{Outgoing, PacketKey, Sealed},
+    tunnel::{HEADER_BYTES, is_control, Outgoing, PacketKey, Sealed},
     vm::VmDatagram,
 };
 use mio::Registry;
@@ -201,6 +201,21 @@ impl Role for HostShell {
         }
     }
 
+    fn sort(&self, origin: &Origin, owner: ObjectRef, bytes: &[u8]) -> (Way, Clue) {
+        let (way, frame) = match *origin {
+            Origin::Authenticated(proof) if proof.is_data() => (Way::ToPort, &bytes[HEADER_BYTES..]),
+            Origin::Tunnel(_) | Origin::Authenticated(_) if is_control(bytes) => {
+                (Way::Messages, &[][..])
+            }
+            Origin::Tunnel(_) | Origin::Authenticated(_) => (Way::ToPort, &[][..]),
+            Origin::Guests(_) => (Way::FromPort, VmDatagram::parse(bytes).map_or(&[][..], |it| it.frame)),
+            Origin::Device(number) if self.vms.physical.get(number).is_some() => (Way::ToPort, bytes),
+            Origin::Device(_) => (Way::FromPort, bytes),
+            Origin::Delayed(delayed) => (delayed.way(), bytes),
+        };
+        (way, self.host.clue_of(owner, way, frame))
+    }
+
     fn key_for(&mut self, sealed: &Sealed) -> Option<PacketKey> {
         self.host.key_for(sealed)
     }
@@ -278,8 +293,8 @@ impl Role for HostShell {
         self.host.stats().outputs()
     }
 
-    fn is_overdue(&self, arrival: Arrival) -> bool {
-        self.host.is_overdue(arrival)
+    fn is_overdue(&self, arrival: Arrival, is_new: bool) -> bool {
+        self.host.is_overdue(arrival, is_new)
     }
 
     fn load(&mut self) -> &mut Load {

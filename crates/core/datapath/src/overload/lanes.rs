@@ -1,0 +1,143 @@
+//! Where in its port's queue a packet waits.
+//!
+//! Each open flow has a lane, and all packets that would open one share another. So a flood of new flows, or of
+//! one flow, lengthens only its own lane. A host finds a packet's flow in its table. A gateway has none, so it
+//! takes a flow for open once it has seen its tuple before, which a flood of random tuples does not achieve.
+
+use std::hash::{BuildHasher, Hash};
+
+use foldhash::quality::FixedState;
+use meshgate_model::ObjectRef;
+use meshgate_wire::packet::{FlowKey, Ip, Transport, vlan};
+
+/// Further flows share lanes, so that a round of all lanes stays short.
+const FLOW_LANES: u64 = 1_024;
+
+/// How many tuples are remembered at first, and at most. That is a few seconds of the fastest flood that a worker reads.
+const TUPLES: [usize; 2] = [1 << 10, 1 << 20];
+
+/// A packet's place in a [`FairQueue`](super::FairQueue).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The port that answers for it.
+    pub owner: ObjectRef,
+    /// Which way it goes.
+    pub way: Way,
+    /// Which packets it waits behind.
+    pub lane: Lane,
+}
+
+/// These take equal turns within a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    /// What its VM sends.
+    FromPort,
+    /// What is sent to that.
+    ToPort,
+    /// What other agents say about it.
+    Messages,
+}
+
+/// Packets that keep their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Those of an open flow.
+    Flow(u16),
+    /// Those that would open a flow of this protocol.
+    New(u8),
+    /// Those with a tuple that has not been seen lately. They may be of a flow that was idle.
+    Strangers,
+}
+
+/// What a packet shows of its flow. The numbers are hashes of its tuple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clue {
+    /// Its flow is open.
+    Open(u64),
+    /// It would open one of this protocol.
+    New(u8),
+    /// No table says whether it has one.
+    Unknown(u64),
+}
+
+impl Clue {
+    /// For what is no IP packet, such as ARP or a message.
+    pub const NO_FLOW: Self = Self::Open(0);
+
+    /// For an Ethernet frame. `has_flow` gives `None` where packets pass without a flow.
+    pub fn of_frame(frame: &[u8], has_flow: impl FnOnce(&FlowKey) -> Option<bool>) -> Self {
+        let packet = vlan::payload(frame).filter(|(ether_type, _)| ether_type.is_ip());
+        packet.map_or(Self::NO_FLOW, |(_, at)| Self::of_packet(&frame[at..], has_flow))
+    }
+
+    /// The same for an IP packet.
+    pub fn of_packet(bytes: &[u8], has_flow: impl FnOnce(&FlowKey) -> Option<bool>) -> Self {
+        let Ok(packet) = Ip::parse_bare(bytes) else { return Self::NO_FLOW };
+        // A datagram's fragments stay together, although only the first has ports.
+        if packet.fragment().is_some() {
+            return Self::Open(hash((packet.source(), packet.destination())));
+        }
+        let key = packet.quoted().map_or(packet.key(), FlowKey::reversed);
+        match packet.transport() {
+            Transport::Tcp(tcp) if tcp.flags.is_opening() => Self::New(key.protocol),
+            transport => match (has_flow(&key), transport) {
+                (Some(true), _) => Self::Open(hash(key)),
+                (None, _) | (_, Transport::Tcp(_)) => Self::Unknown(hash(key)),
+                (Some(false), _) => Self::New(key.protocol),
+            },
+        }
+    }
+}
+
+fn hash(of: impl Hash) -> u64 {
+    FixedState::default().hash_one(of)
+}
+
+/// Gives packets their lanes.
+#[derive(Default)]
+pub struct Sorter {
+    /// Fingerprints of the tuples that were seen once, and again. A flood overwrites only the first of each pair.
+    seen: Vec<[u16; 2]>,
+    strangers: usize,
+}
+
+impl Sorter {
+    /// Call it once for each packet.
+    pub fn lane(&mut self, clue: Clue) -> Lane {
+        match clue {
+            Clue::New(protocol) => Lane::New(protocol),
+            Clue::Unknown(hash) if !self.has_seen(hash) => Lane::Strangers,
+            Clue::Unknown(hash) | Clue::Open(hash) => Lane::Flow((hash % FLOW_LANES) as u16),
+        }
+    }
+
+    fn has_seen(&mut self, hash: u64) -> bool {
+        if self.seen.is_empty() {
+            self.seen = vec![[0; 2]; TUPLES[0]];
+        } else if self.strangers > self.seen.len() / 4 && self.seen.len() < TUPLES[1] {
+            // Each tuple is then found in the copy that its hash now picks.
+            self.seen = self.seen.repeat(4);
+        }
+        let (at, print) = (hash as usize % self.seen.len(), (hash >> 48) as u16 | 1);
+        let [once, again] = &mut self.seen[at];
+        let has_seen = *once == print || *again == print;
+        *if has_seen { again } else { once } = print;
+        self.strangers = self.strangers.saturating_add(usize::from(!has_seen));
+        has_seen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_random_tuples_stays_in_one_lane_and_makes_no_open_flow_a_stranger() {
+        let mut sorter = Sorter::default();
+        let mut is_stranger = |tuple: u64| sorter.lane(Clue::Unknown(hash(tuple))) == Lane::Strangers;
+        assert_eq!([0; 3].map(&mut is_stranger), [true, false, false]);
+        let strangers = (1..=3_000_000).filter(|&it| is_stranger(it)).count();
+        assert!(strangers > 2_999_000, "{strangers}");
+        assert!(!is_stranger(0));
+    }
+}
