@@ -13,11 +13,19 @@ pub const UDP_SHORT: Millis = Millis(30_000);
 /// timer for such ports. A flow that still carries packets 2 s after its answer is a stream.
 pub const SHORT_UDP_PORTS: [u16; 2] = [53, 123];
 
+/// For so long a VM's answer to such a question keeps its room and its port in any shortage. Any other single exchange
+/// does so for [`UDP_SHORT`] at a load balancer's member, which is all that Linux gives it.
+pub const UDP_QUERY: Millis = Millis(2_000);
+
 /// RFC 5508.
 pub const ICMP: Millis = Millis(60_000);
 
-/// RFC 5382: two hours and four minutes, so that a default keepalive is in time.
+/// RFC 5382: two hours and four minutes, so that a default keepalive is in time. No shortage ends a connection sooner.
 pub const TCP_ESTABLISHED: Millis = Millis(7_440_000);
+
+/// While nothing needs its room it lives for five days, as in Linux. A load balancer's does not, since it holds a place under
+/// its listener's limit.
+pub const TCP_WITH_ROOM: Millis = Millis(432_000_000);
 
 /// One side has sent its FIN, and the other may go on.
 pub const TCP_HALF_CLOSED: Millis = Millis(1_200_000);

@@ -39,6 +39,17 @@ pub(super) struct Outbound {
     pub member: Option<Id>,
 }
 
+/// A packet whose member is sought, and the weight of its tenant's share. A flood of one kind leaves room for those before it.
+#[derive(Clone, Copy)]
+pub(super) enum Seeker {
+    /// Its flow has had a member.
+    Known = 1,
+    /// It may open a flow of datagrams.
+    NewDatagram = 2,
+    /// It is a segment that may be of no connection.
+    Stray = 3,
+}
+
 #[derive(Default)]
 pub(super) struct Queues {
     /// Packets from a host that was granted a SNAT range before this gateway heard of it.
@@ -88,6 +99,21 @@ impl Queues {
             deadline,
             reason,
         });
+        Ok(())
+    }
+
+    /// Holds a packet for a load balancer, which first `came` at that time, until its member is found.
+    pub fn await_member(
+        &mut self,
+        (tenant, key, came): (TenantId, FlowKey, Time),
+        (packet, seeker): (&[u8], Seeker),
+        (deadline, reason): (Time, DropReason),
+    ) -> Result<(), DropReason> {
+        if !self.sought.has_room(key, tenant, Limits { weight: seeker as usize, ..LIMITS }) {
+            return Err(DropReason::HoldFull);
+        }
+        let bytes = packet.to_vec();
+        self.sought.push(Waiting { key, tenant, context: came, bytes, deadline, reason });
         Ok(())
     }
 

@@ -69,7 +69,8 @@ impl LatePackets {
     }
 
     fn name_culprits(&mut self) {
-        let mut counts = Vec::from_iter(self.counts.iter().map(|(&tenant, &count)| (count, tenant)));
+        let mut counts =
+            Vec::from_iter(self.counts.iter().map(|(&tenant, &count)| (count, tenant)));
         counts.sort_unstable_by_key(|&it| Reverse(it));
         let (total, mut sum) = (counts.iter().map(|it| it.0).sum::<u32>(), 0);
         let last = counts.iter().take(MAX_NAMED).position(|it| {

@@ -70,9 +70,9 @@ impl<T> FairQueue<T> {
         self.bytes == 0
     }
 
-    /// Whether a port has packets waiting that go this way.
-    pub fn holds(&self, owner: ObjectRef, way: Way) -> bool {
-        self.way(owner, way).is_some_and(|it| it.bytes > 0)
+    /// How much of a port's waits to go this way.
+    pub fn bytes_of(&self, owner: ObjectRef, way: Way) -> usize {
+        self.way(owner, way).map_or(0, |it| it.bytes)
     }
 
     /// Whether one more packet may wait there.
@@ -115,7 +115,10 @@ impl<T> FairQueue<T> {
             let serve_lane = |lane, packets: &mut VecDeque<_>| {
                 let (packet, bytes) = packets.pop_front()?;
                 cost = serve(packet);
-                Some(Served { bytes, cost: if is_known(lane) { cost } else { cost * UNKNOWN_COST } })
+                Some(Served {
+                    bytes,
+                    cost: if is_known(lane) { cost } else { cost * UNKNOWN_COST },
+                })
             };
             let bytes = ways.serve(|_, lanes| lanes.serve(serve_lane))?.bytes;
             Some(Served { bytes, cost })

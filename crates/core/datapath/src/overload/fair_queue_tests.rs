@@ -8,13 +8,8 @@ fn port(tenant: u64, id: u64) -> Place {
 #[test]
 fn tenants_and_then_ports_get_equal_cpu_time() {
     // Each port, with what one of its packets costs in microseconds.
-    let ports = [
-        (port(1, 1), 1),
-        (port(1, 2), 30),
-        (port(1, 3), 5),
-        (port(2, 1), 200),
-        (port(3, 9), 2),
-    ];
+    let ports =
+        [(port(1, 1), 1), (port(1, 2), 30), (port(1, 3), 5), (port(2, 1), 200), (port(3, 9), 2)];
     let (mut queue, mut used) = (FairQueue::default(), [0u64; 5]);
     for (index, &(owner, _)) in ports.iter().enumerate() {
         (0..20_000).for_each(|_| queue.push(owner, index, []));
@@ -33,7 +28,7 @@ fn a_tenant_pays_for_a_costly_packet_although_its_queue_is_then_empty() {
     let (mut queue, mut used) = (FairQueue::default(), [0, 0]);
     (0..100_000).for_each(|_| queue.push(port(2, 1), 1, []));
     while used[1] < 50_000 {
-        if !queue.holds(port(1, 1).owner, Way::ToPort) {
+        if queue.bytes_of(port(1, 1).owner, Way::ToPort) == 0 {
             queue.push(port(1, 1), 0, []);
         }
         queue.serve_one(|Queued { context: index, .. }| {
@@ -84,7 +79,7 @@ fn lane(way: Way, lane: Lane) -> Place {
     Place { way, lane, ..port(1, 1) }
 }
 
-const FLOODS: [Lane; 4] = [Lane::New(6), Lane::New(17), Lane::Strangers, Lane::Flow(7)];
+const FLOODS: [Lane; 4] = [Lane::New(6), Lane::New(17), Lane::Strangers(6), Lane::Flow(7)];
 
 #[test]
 fn a_flood_at_a_port_neither_refuses_nor_delays_its_other_flows_answers_and_messages() {
@@ -95,7 +90,8 @@ fn a_flood_at_a_port_neither_refuses_nor_delays_its_other_flows_answers_and_mess
         lane(Way::FromPort, Lane::New(6)),
         lane(Way::Messages, Lane::Flow(0)),
     ];
-    for (flood, bystander) in FLOODS.into_iter().flat_map(|it| bystanders.map(|other| (it, other))) {
+    for (flood, bystander) in FLOODS.into_iter().flat_map(|it| bystanders.map(|other| (it, other)))
+    {
         let (mut queue, flood) = (FairQueue::default(), lane(Way::ToPort, flood));
         while queue.has_room(flood) {
             queue.push(flood, false, [0; 100]);

@@ -1,17 +1,20 @@
 //! Where in its port's queue a packet waits.
 //!
-//! Each open flow has a lane, and all packets that would open one share another. So a flood of new flows, or of
-//! one flow, lengthens only its own lane. A host finds a packet's flow in its table. A gateway has none, so it
+//! Each open flow has a lane, and the packets that would open one share a lane with those for the same service. So a
+//! flood of new flows, or of one flow, lengthens only its own lane.
+//!
+//! A host finds a packet's flow in its table. A gateway has none, so it
 //! takes a flow for open once it has seen its tuple before, which a flood of random tuples does not achieve.
 
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::FixedState;
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::{FlowKey, Ip, Transport, vlan};
+use meshgate_wire::packet::{FlowKey, Ip, Transport, protocol, vlan};
 
 /// Further flows share lanes, so that a round of all lanes stays short.
 const FLOW_LANES: u64 = 1_024;
+const SERVICE_LANES: u64 = 64;
 
 /// How many tuples are remembered at first, and at most. That is a few seconds of the fastest flood that a worker reads.
 const TUPLES: [usize; 2] = [1 << 10, 1 << 20];
@@ -43,21 +46,21 @@ pub enum Way {
 pub enum Lane {
     /// Those of an open flow.
     Flow(u16),
-    /// Those that would open a flow of this protocol.
+    /// Those that would open a flow to a service: one protocol, address and port.
     New(u8),
-    /// Those with a tuple that has not been seen lately. They may be of a flow that was idle.
-    Strangers,
+    /// Those of a service whose tuples have not been seen lately. They may be of a flow that was idle.
+    Strangers(u8),
 }
 
-/// What a packet shows of its flow. The numbers are hashes of its tuple.
+/// What a packet shows of its flow. It has a hash of its tuple, or the lane of its service, or both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clue {
     /// Its flow is open.
     Open(u64),
-    /// It would open one of this protocol.
+    /// It would open one.
     New(u8),
     /// No table says whether it has one.
-    Unknown(u64),
+    Unknown(u64, u8),
 }
 
 impl Clue {
@@ -65,13 +68,21 @@ impl Clue {
     pub const NO_FLOW: Self = Self::Open(0);
 
     /// For an Ethernet frame. `has_flow` gives `None` where packets pass without a flow.
-    pub fn of_frame(frame: &[u8], has_flow: impl FnOnce(&FlowKey) -> Option<bool>) -> Self {
+    pub fn of_frame(
+        frame: &[u8],
+        way: Way,
+        has_flow: impl FnOnce(&FlowKey) -> Option<bool>,
+    ) -> Self {
         let packet = vlan::payload(frame).filter(|(ether_type, _)| ether_type.is_ip());
-        packet.map_or(Self::NO_FLOW, |(_, at)| Self::of_packet(&frame[at..], has_flow))
+        packet.map_or(Self::NO_FLOW, |(_, at)| Self::of_packet(&frame[at..], way, has_flow))
     }
 
     /// The same for an IP packet.
-    pub fn of_packet(bytes: &[u8], has_flow: impl FnOnce(&FlowKey) -> Option<bool>) -> Self {
+    pub fn of_packet(
+        bytes: &[u8],
+        way: Way,
+        has_flow: impl FnOnce(&FlowKey) -> Option<bool>,
+    ) -> Self {
         let Ok(packet) = Ip::parse_bare(bytes) else { return Self::NO_FLOW };
         // A datagram's fragments stay together, although only the first has ports.
         if packet.fragment().is_some() {
@@ -79,14 +90,26 @@ impl Clue {
         }
         let key = packet.quoted().map_or(packet.key(), FlowKey::reversed);
         match packet.transport() {
-            Transport::Tcp(tcp) if tcp.flags.is_opening() => Self::New(key.protocol),
+            Transport::Tcp(tcp) if tcp.flags.is_opening() => Self::New(service(key)),
             transport => match (has_flow(&key), transport) {
                 (Some(true), _) => Self::Open(hash(key)),
-                (None, _) | (_, Transport::Tcp(_)) => Self::Unknown(hash(key)),
-                (Some(false), _) => Self::New(key.protocol),
+                (None, _) | (_, Transport::Tcp(_)) => {
+                    // A VM's answers to a flood have only their source in common.
+                    Self::Unknown(
+                        hash(key),
+                        service(if way == Way::FromPort { key.reversed() } else { key }),
+                    )
+                }
+                (Some(false), _) => Self::New(service(key)),
             },
         }
     }
+}
+
+fn service(key: FlowKey) -> u8 {
+    let has_ports = matches!(key.protocol, protocol::TCP | protocol::UDP);
+    let port = if has_ports { key.destination_port } else { 0 };
+    (hash((key.protocol, key.destination, port)) % SERVICE_LANES) as u8
 }
 
 fn hash(of: impl Hash) -> u64 {
@@ -105,9 +128,9 @@ impl Sorter {
     /// Call it once for each packet.
     pub fn lane(&mut self, clue: Clue) -> Lane {
         match clue {
-            Clue::New(protocol) => Lane::New(protocol),
-            Clue::Unknown(hash) if !self.has_seen(hash) => Lane::Strangers,
-            Clue::Unknown(hash) | Clue::Open(hash) => Lane::Flow((hash % FLOW_LANES) as u16),
+            Clue::New(service) => Lane::New(service),
+            Clue::Unknown(hash, service) if !self.has_seen(hash) => Lane::Strangers(service),
+            Clue::Unknown(hash, _) | Clue::Open(hash) => Lane::Flow((hash % FLOW_LANES) as u16),
         }
     }
 
@@ -134,7 +157,8 @@ mod tests {
     #[test]
     fn a_flood_of_random_tuples_stays_in_one_lane_and_makes_no_open_flow_a_stranger() {
         let mut sorter = Sorter::default();
-        let mut is_stranger = |tuple: u64| sorter.lane(Clue::Unknown(hash(tuple))) == Lane::Strangers;
+        let mut is_stranger =
+            |tuple: u64| sorter.lane(Clue::Unknown(hash(tuple), 0)) == Lane::Strangers(0);
         assert_eq!([0; 3].map(&mut is_stranger), [true, false, false]);
         let strangers = (1..=3_000_000).filter(|&it| is_stranger(it)).count();
         assert!(strangers > 2_999_000, "{strangers}");

@@ -8,8 +8,8 @@ use std::{net::IpAddr, time::Duration};
 use meshgate_model::TenantId;
 
 use super::{
-    backlog::{Backlog, Work},
     Arrival,
+    backlog::{Backlog, Work},
     culprits::{Culprits, LatePackets},
     per_worker::PerWorker,
     starvation::PROMPT,

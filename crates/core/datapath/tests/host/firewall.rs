@@ -1,6 +1,9 @@
 //! Security groups and connection tracking.
 
-use meshgate_datapath::{DropReason, timeouts::UDP_STREAM};
+use meshgate_datapath::{
+    DropReason,
+    timeouts::{TCP_WITH_ROOM, UDP_STREAM},
+};
 use meshgate_model::{Direction, Id, Object, ObjectRef, Remote, Rule};
 
 use crate::world::*;
@@ -125,7 +128,7 @@ fn flows_expire_by_their_state() {
         world.wait(7_200_000);
         assert!(world.works(&idle));
     }
-    world.wait(8_000_000);
+    world.wait(TCP_WITH_ROOM.0 * 17 / 16 + 1_000);
     assert!(world.is_dead(&idle));
 }
 

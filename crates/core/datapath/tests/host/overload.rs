@@ -4,11 +4,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use meshgate_datapath::{
     Arrival, DropReason,
-    overload::{CpuUse, LinkUse, Load, Work},
+    overload::{Clue, CpuUse, LinkUse, Load, Way, Work},
 };
 
 use crate::world::{
-    Connection, Datagram, Disk, Kind, Node, Packet, Party, SERVER, TCP, UDP, World,
+    Connection, Datagram, Disk, Kind, Node, Packet, Party, SERVER, TCP, UDP, World, host_ref,
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -234,6 +234,44 @@ fn packets_that_are_authenticated_in_order_may_be_served_in_any() {
 }
 
 #[test]
+fn a_message_that_is_authenticated_is_obeyed_only_in_its_turn_however_late() {
+    let mut world = World::new();
+    let (vm, peer) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.connect(peer, "10.0.0.5:80", TCP).unwrap();
+    let pull = intercept(&mut world, |world| world.edit(|cloud| cloud.bind(vm, 1)));
+    assert!(!pull.is_data() && pull.to == 0);
+    let (mut bytes, arrival) = (pull.bytes, Arrival::after(1_500 * MS, world.now));
+    let Node { host: Some(host), outputs, .. } = &mut world.hosts[0] else { panic!() };
+    let proof = host.authenticate(host_ref(1).tunnel, &mut bytes, world.now.into(), outputs);
+    assert!(outputs.0.is_empty());
+    host.from_authenticated(proof.unwrap(), &mut bytes, arrival, outputs);
+    assert!(!outputs.0.is_empty());
+}
+
+#[test]
+fn a_host_tells_an_open_flows_packets_from_new_ones_by_every_way_in() {
+    let mut world = World::new();
+    let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(vm, "198.19.0.9"));
+    let calls = [(Party::Outside, "198.19.0.9:80"), (neighbour.into(), "10.0.0.5:80")];
+    for ((from, to), protocol) in calls.into_iter().flat_map(|it| [(it, TCP), (it, UDP)]) {
+        let Connection { request, response, .. } = world.connect(from, to, protocol).unwrap();
+        let clue = |way, packet: &Packet| {
+            let frame = world.frame(vm, &packet.bytes());
+            world.hosts[0].host.as_ref().unwrap().clue_of(vm, way, &frame)
+        };
+        assert!(matches!(clue(Way::ToPort, &request), Clue::Open(_)), "{request:?}");
+        assert!(matches!(clue(Way::FromPort, &response), Clue::Open(_)), "{response:?}");
+        let other = Packet { from: "203.0.113.8:1".parse().unwrap(), ..request.clone() };
+        let syn = Packet { kind: Kind::tcp("S", 0, 0), ..request };
+        match (protocol, clue(Way::ToPort, &other), clue(Way::ToPort, &syn)) {
+            (TCP, Clue::Unknown(..), Clue::New(_)) | (UDP, Clue::New(_), Clue::New(_)) => {}
+            wrong => panic!("{wrong:?}"),
+        }
+    }
+}
+
+#[test]
 fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_waited() {
     for (lag_ms, is_busy, is_starved) in [(60, true, false), (95, true, true), (500, false, false)]
     {
@@ -347,6 +385,32 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     };
     assert!(matches!(run(95), [16..=20, 0]));
     assert_eq!(run(0), [0, 0]);
+}
+
+#[test]
+fn a_starved_agent_has_only_the_tenant_shed_whose_packets_starve_it() {
+    for is_gateway in [true, false] {
+        let mut world = World::new();
+        let [red, green] =
+            [0, 1].map(|tenant| world.edit(|cloud| cloud.boot(tenant, 0, "10.0.0.5")));
+        let open = world.connect(green, SERVER, TCP).unwrap();
+        for _ in 0..100 {
+            world.wait(50);
+            keep_busy(&mut world);
+            for_each_load(&mut world, |load, now| {
+                (0..50).for_each(|n| load.note_late(if n < 5 { green } else { red }.tenant, now))
+            });
+            let oldest = Arrival::after(95 * MS, world.now);
+            match is_gateway {
+                true => world.gateways.iter_mut().for_each(|it| it.gateway.note_lag(oldest)),
+                false => world.hosts[0].host.as_mut().unwrap().note_lag(oldest),
+            }
+            assert!(world.works(&open));
+        }
+        let shed = [red, green]
+            .map(|vm| (0..20).filter(|_| world.connect(vm, SERVER, TCP).is_none()).count());
+        assert!(matches!(shed, [16..=20, 0]), "{is_gateway}: {shed:?}");
+    }
 }
 
 /// The gateways' own queues stand, and their sockets' waits go through `lags`. Returns how many of 20 new flows a host sheds.

@@ -81,6 +81,20 @@ fn no_blind_segment_or_error_shortens_a_connections_life() {
 }
 
 #[test]
+fn a_connection_goes_on_after_four_idle_days_and_a_move() {
+    let (mut world, vm) = exposed();
+    let neighbour = world.vm(1, "10.0.0.77");
+    let calls =
+        [(Party::Outside, FLOATING), (neighbour.into(), SERVER), (vm.into(), "10.0.0.77:80")];
+    let open = calls.map(|(from, to)| world.connect(from, to, TCP).unwrap());
+    world.wait(2 * 86_400_000);
+    world.edit(|cloud| cloud.bind(neighbour, 2));
+    world.restart(0, Disk::Kept);
+    world.wait(2 * 86_400_000);
+    assert_eq!(open.map(|it| world.works(&it)), [true; 3]);
+}
+
+#[test]
 fn a_peers_syn_replaces_a_live_flow_once_the_vm_answers_it_and_only_if_the_rules_allow() {
     for is_allowed in [true, false] {
         let (mut world, vm) = exposed();

@@ -376,7 +376,12 @@ impl Scheduler {
         // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
         let is_spread =
             !R::HAS_VMS && matches!(packet.origin, Origin::Device(_)) && !kept.is_burst();
-        self.queue.push_weighted(place, (place, kept), copy, if is_spread { self.workers } else { 1 });
+        self.queue.push_weighted(
+            place,
+            (place, kept),
+            copy,
+            if is_spread { self.workers } else { 1 },
+        );
     }
 
     #[inline(never)]
@@ -435,7 +440,7 @@ impl Scheduler {
         });
         match place.lane {
             Lane::New(_) => role.read_losses().overloaded += lost,
-            Lane::Flow(_) | Lane::Strangers => role.read_losses().overdue += lost,
+            Lane::Flow(_) | Lane::Strangers(_) => role.read_losses().overdue += lost,
         }
         let now = clock::now();
         self.queue.charge(place, chargeable(now - turn.now, 0));

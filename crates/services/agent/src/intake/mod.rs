@@ -40,6 +40,9 @@ const RING_BATCH: usize = 16;
 /// The most that a turn takes from one VM's device. The rest delays nobody there, and reading it would.
 const VM_PACKETS: usize = 128;
 
+/// That is more small packets than a turn serves, so that a VM's answers keep up with what it is sent.
+const VM_QUEUED_BYTES: usize = 32 << 10;
+
 /// Long enough to empty a TAP's queue of packets that are only dropped.
 const FLUSH_TIME: Duration = Duration::from_millis(5);
 
@@ -135,12 +138,14 @@ impl Intake {
         }
     }
 
-    /// A VM's device is not read while its own packets are in the queue. What is left there delays no
+    /// A VM's device is not read while enough of its own packets are queued. What is left there delays no
     /// other VM, and overflows at no cost to the agent.
     fn is_held_back<R: Role>(&self, source: Source, access: &mut Access<R>) -> bool {
         let Source::Device(number) = source else { return false };
         let mut port = || access.with(|it, _| it.role.owner(&Origin::Device(number), &[]));
-        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue().holds(it, Way::FromPort))
+        let is_full =
+            |port| self.dispatcher.queue().bytes_of(port, Way::FromPort) >= VM_QUEUED_BYTES;
+        R::HAS_VMS && self.has_queue() && port().is_some_and(is_full)
     }
 
     /// See [`Dispatcher::end_turn`].

@@ -134,12 +134,7 @@ impl Kept {
         turn: Duration,
         burst: Option<Box<Burst>>,
     ) -> Self {
-        Self {
-            origin: Origin::Delayed(delayed),
-            came: turn,
-            doubt: Duration::ZERO,
-            burst,
-        }
+        Self { origin: Origin::Delayed(delayed), came: turn, doubt: Duration::ZERO, burst }
     }
 
     pub fn is_burst(&self) -> bool {

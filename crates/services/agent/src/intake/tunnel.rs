@@ -75,9 +75,7 @@ fn take_batch<R: Role>(
         next.from == datagram.from && has_same_key(datagram.bytes, next.bytes)
     };
     let keys = access.with(|Worker { role, .. }, _| {
-        let key_for = |run: &mut [Received]| {
-            role.key_for(&Sealed::parse(run[0].bytes).ok()?)
-        };
+        let key_for = |run: &mut [Received]| role.key_for(&Sealed::parse(run[0].bytes).ok()?);
         SmallVec::<[_; 16]>::from_iter(batch.chunk_by_mut(is_run).map(key_for))
     });
     let mut singles = Packets::new();

@@ -21,7 +21,7 @@ use super::{
     claims::Claim,
     config::Config,
     forward::{flow_of, is_opening},
-    queues::{Outbound, defer_until, millis},
+    queues::{Outbound, Seeker, defer_until, millis},
 };
 use crate::{
     Counter, DropReason,
@@ -147,13 +147,11 @@ impl Gateway {
         if (may_be_held || only.is_some())
             && self.search_datagrams((pool, tuple), only, millis(now), sink)
         {
-            let (queue, reason) = (&mut self.queues.sought, DropReason::NoMember);
-            return defer_until(
-                queue,
+            let seeker = if known.is_some() { Seeker::Known } else { Seeker::NewDatagram };
+            return self.queues.await_member(
                 (tenant, tuple, came),
-                packet.bytes(),
-                reason,
-                came + MEMBER_WAIT,
+                (packet.bytes(), seeker),
+                (came + MEMBER_WAIT, DropReason::NoMember),
             );
         }
         if known.is_none() && !can_open {

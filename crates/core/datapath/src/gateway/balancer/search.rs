@@ -20,7 +20,7 @@ use crate::{
     gateway::{
         Gateway, GatewaySink,
         forward::flow_of,
-        queues::{defer_until, millis},
+        queues::{Seeker, millis},
     },
 };
 
@@ -60,12 +60,10 @@ impl Gateway {
         if goes_on || !has_asked {
             self.widen((tenant, tuple), search, now, sink);
         }
-        defer_until(
-            &mut self.queues.sought,
+        self.queues.await_member(
             (tenant, tuple, millis(now)),
-            packet.bytes(),
-            DropReason::NoFlow,
-            millis(now) + MEMBER_WAIT,
+            (packet.bytes(), Seeker::Stray),
+            (millis(now) + MEMBER_WAIT, DropReason::NoFlow),
         )
     }
 

@@ -20,9 +20,10 @@ impl Host {
                     .or_else(|| flows.find_translated(local.index(), key, now)),
             };
             // A tagged frame from a VM is a subport's, or has no flow.
-            let needs_flow = local.config.as_ref()?.is_stateful() && (way != Way::FromPort || vlan::is_untagged(frame));
+            let needs_flow = local.config.as_ref()?.is_stateful()
+                && (way != Way::FromPort || vlan::is_untagged(frame));
             (found.is_some() || needs_flow).then_some(found.is_some())
         };
-        Clue::of_frame(frame, has_flow)
+        Clue::of_frame(frame, way, has_flow)
     }
 }

@@ -468,10 +468,16 @@ fn translate(
     // Ports are taken in turn, so that each stays unused as long as it can. Each agent starts somewhere else, since
     // the guest remembers the ports that the last one used.
     let count = range.len() as u32;
+    if key.protocol != protocol::TCP && !view.flows.callers.has_share(flow, &key, count, view.now) {
+        return Err(DropReason::NatExhausted);
+    }
     let start = view.port_order.random_start();
     let turn = start.wrapping_add(view.flows.balanced_so_far(view.port_index)) % count;
     let ports = (0..PORT_TRIES).map(|n| range.start + ((turn + n * PORT_STRIDE) % count) as u16);
     let source = vip_for(balancer, &key)?;
     let mut keys = ports.map(|source_port| FlowKey { source, source_port, ..key });
-    keys.find(|key| user(key).is_none()).ok_or(DropReason::NatExhausted)
+    let gives_way = |it: Found| it.flow.is_spare(view.now) || it.flow.is_unproven();
+    (keys.clone().find(|key| user(key).is_none()))
+        .or_else(|| keys.find(|key| user(key).is_none_or(gives_way)))
+        .ok_or(DropReason::NatExhausted)
 }

@@ -5,6 +5,7 @@ mod claims;
 mod datagrams;
 mod draining;
 mod earlier_picks;
+mod floods;
 mod former_members;
 mod fragments;
 mod late_flows;
@@ -67,7 +68,10 @@ pub fn add_balancer(cloud: &mut Cloud, public: &str, keeps_source: bool) -> (Id,
 impl Site {
     /// The members take turns on the other hosts.
     fn new(keeps_source: bool, members: usize) -> Self {
-        let mut world = World::new();
+        Self::in_world(World::new(), keeps_source, members)
+    }
+
+    fn in_world(mut world: World, keeps_source: bool, members: usize) -> Self {
         let client = world.vm(HOSTS - 1, "10.0.2.5");
         let (balancer, listeners, pool) =
             world.edit(|cloud| add_balancer(cloud, "198.19.0.1", keeps_source));

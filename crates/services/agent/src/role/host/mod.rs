@@ -28,7 +28,7 @@ use meshgate_wire::{
     offload::{Burst, Tail},
     proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
-    tunnel::{HEADER_BYTES, is_control, Outgoing, PacketKey, Sealed},
+    tunnel::{HEADER_BYTES, Outgoing, PacketKey, Sealed, is_control},
     vm::VmDatagram,
 };
 use mio::Registry;
@@ -203,13 +203,19 @@ impl Role for HostShell {
 
     fn sort(&self, origin: &Origin, owner: ObjectRef, bytes: &[u8]) -> (Way, Clue) {
         let (way, frame) = match *origin {
-            Origin::Authenticated(proof) if proof.is_data() => (Way::ToPort, &bytes[HEADER_BYTES..]),
+            Origin::Authenticated(proof) if proof.is_data() => {
+                (Way::ToPort, &bytes[HEADER_BYTES..])
+            }
             Origin::Tunnel(_) | Origin::Authenticated(_) if is_control(bytes) => {
                 (Way::Messages, &[][..])
             }
             Origin::Tunnel(_) | Origin::Authenticated(_) => (Way::ToPort, &[][..]),
-            Origin::Guests(_) => (Way::FromPort, VmDatagram::parse(bytes).map_or(&[][..], |it| it.frame)),
-            Origin::Device(number) if self.vms.physical.get(number).is_some() => (Way::ToPort, bytes),
+            Origin::Guests(_) => {
+                (Way::FromPort, VmDatagram::parse(bytes).map_or(&[][..], |it| it.frame))
+            }
+            Origin::Device(number) if self.vms.physical.get(number).is_some() => {
+                (Way::ToPort, bytes)
+            }
             Origin::Device(_) => (Way::FromPort, bytes),
             Origin::Delayed(delayed) => (delayed.way(), bytes),
         };
