@@ -17,8 +17,8 @@ use super::{Lane, Place, Way};
 const QUANTUM: i64 = 50_000;
 const LANE_QUANTUM: i64 = 10_000;
 
-/// Within its port, a packet of no known flow counts for so many times its cost. So open flows go first, and a
-/// flood is taken on no faster than its answers leave, but a busy port still opens connections.
+/// Within its tenant, a packet of no known flow counts for so many times its cost. So open flows go first, and a
+/// flood is taken on no faster than its answers and messages are, but a busy port still opens connections.
 const UNKNOWN_COST: u32 = 8;
 
 /// And for so many times its room, because it is soon too late to serve.
@@ -101,29 +101,26 @@ impl<T> FairQueue<T> {
     }
 
     /// Charges for work on packets after they were served.
-    pub fn charge(&mut self, Place { owner, way, .. }: Place, cost: Duration) {
+    pub fn charge(&mut self, Place { owner, way, lane }: Place, cost: Duration) {
         if !self.is_empty() {
-            self.tenants.charge(owner.tenant, cost).charge(owner.id, cost).charge(way, cost);
+            let (ports, cost) = (self.tenants.charge(owner.tenant, cost), weighted(cost, lane));
+            ports.charge(owner.id, cost).charge(way, cost);
         }
     }
 
     /// Gives `serve` the packet whose turn it is, and charges its owner the time that `serve` returns.
     /// Returns `false` if nothing waits.
     pub fn serve_one(&mut self, serve: impl FnOnce(Queued<T>) -> Duration) -> bool {
-        let serve_port = |_, ways: &mut Ways<T>| {
+        let served = self.tenants.serve(|_, ports| {
             let mut cost = Duration::ZERO;
             let serve_lane = |lane, packets: &mut VecDeque<_>| {
                 let (packet, bytes) = packets.pop_front()?;
                 cost = serve(packet);
-                Some(Served {
-                    bytes,
-                    cost: if is_known(lane) { cost } else { cost * UNKNOWN_COST },
-                })
+                Some(Served { bytes, cost: weighted(cost, lane) })
             };
-            let bytes = ways.serve(|_, lanes| lanes.serve(serve_lane))?.bytes;
-            Some(Served { bytes, cost })
-        };
-        let served = self.tenants.serve(|_, ports| ports.serve(serve_port));
+            let served = ports.serve(|_, ways| ways.serve(|_, lanes| lanes.serve(serve_lane)))?;
+            Some(Served { cost, ..served })
+        });
         self.shrink(served.map_or(0, |served| served.bytes));
         served.is_some()
     }
@@ -153,6 +150,10 @@ impl<T> FairQueue<T> {
             self.tenants.order.clear();
         }
     }
+}
+
+fn weighted(cost: Duration, lane: Lane) -> Duration {
+    if is_known(lane) { cost } else { cost * UNKNOWN_COST }
 }
 
 fn is_known(lane: Lane) -> bool {

@@ -112,9 +112,10 @@ fn a_flood_at_a_port_neither_refuses_nor_delays_its_other_flows_answers_and_mess
 }
 
 #[test]
-fn open_flows_get_most_of_their_ports_time_and_new_ones_cost_its_neighbour_no_less() {
-    for way in [Way::ToPort, Way::FromPort] {
-        let places = [lane(Way::ToPort, Lane::New(6)), lane(way, Lane::Flow(0)), port(1, 2)];
+fn open_flows_and_messages_get_most_of_their_tenants_time_and_new_flows_take_none_from_another() {
+    let ways = [Way::ToPort, Way::FromPort, Way::Messages].map(|way| lane(way, Lane::Flow(0)));
+    for known in ways.into_iter().chain([port(1, 2)]) {
+        let places = [lane(Way::ToPort, Lane::New(6)), known, port(2, 1)];
         let (mut queue, mut served) = (FairQueue::default(), [0u32; 3]);
         for (index, &place) in places.iter().enumerate() {
             (0..20_000).for_each(|_| queue.push(place, index, []));
@@ -125,7 +126,7 @@ fn open_flows_get_most_of_their_ports_time_and_new_ones_cost_its_neighbour_no_le
                 Duration::from_micros(2)
             });
         }
-        assert_eq!(served.map(|it| (it + 50) / 100), [10, 80, 90], "{way:?}");
+        assert_eq!(served.map(|it| (it + 50) / 100), [10, 80, 90], "{known:?}");
     }
 }
 

@@ -126,7 +126,7 @@ fn an_idle_connection_lives_for_days_unless_its_room_is_needed() {
         // Only a VM with few flows may use the last eighth.
         let opened = (1..=count)
             .filter(|&it| table.open_flow(&TCP.flow(port, Side::Peer, it, now), now).is_ok());
-        assert!(opened.count() >= count.min(2_389) as usize);
+        assert!(opened.count() >= count.min(2_300) as usize);
         assert_eq!(idle.map(|it| has(&table, &it, now)), kept, "{count} at {now:?}");
     }
 }

@@ -44,7 +44,10 @@ fn a_forged_flood_holds_a_members_ports_for_half_a_minute_and_takes_none_from_a_
         assert_eq!(*late.to.ip(), Ipv4Addr::new(100, 64, 0, 0), "a second answer finds its client");
 
         site.wait(rest);
-        assert!((0..PORTS - 2_000).all(|address| call(&mut site, address, 2).is_some()), "{port}");
+        assert!(
+            (0..PORTS * 3 / 4).all(|address| call(&mut site, 100_000 + address, 1).is_some()),
+            "{port}"
+        );
         assert!(site.world.works(&open));
     }
 }
