@@ -8,8 +8,8 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use meshgate_model::TenantId;
 use smallvec::SmallVec;
 
-/// So many tenants are named at most, and only if they have two thirds of the late packets together.
-const MAX_NAMED: usize = 8;
+/// So many tenants are named at most, and only if they have four fifths of the late packets together.
+const MAX_NAMED: usize = 4;
 
 /// The counts are halved this often, and fewer than so many show nothing.
 const HALF_LIFE: Duration = Duration::from_millis(200);
@@ -75,7 +75,7 @@ impl LatePackets {
         let (total, mut sum) = (counts.iter().map(|it| it.0).sum::<u32>(), 0);
         let last = counts.iter().take(MAX_NAMED).position(|it| {
             sum += it.0;
-            sum >= total - total / 3
+            sum >= total - total / 5
         });
         let least = last.filter(|_| total >= LEAST_SAMPLES).map(|it| counts[it].0);
         // A tenant that has nearly as many is no bystander.
