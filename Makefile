@@ -120,6 +120,7 @@ model: ## Search a model of the rules for connection state, with all rules and w
 	$(CARGO) run --release -p meshgate-modelcheck -- clauses
 	$(CARGO) run --release -p meshgate-modelcheck -- safety
 	$(CARGO) run --release -p meshgate-modelcheck -- replays
+	$(CARGO) run --release -p meshgate-modelcheck -- power
 
 hooks: ## Check that every mutant and planted bug still finds its place in the code
 	python3 -B tests/mutants/run.py --fit

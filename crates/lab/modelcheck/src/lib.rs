@@ -2,6 +2,7 @@
 //! bounds. It runs none of the datapath's code. The README has the rules and the results.
 
 pub mod claims;
+pub mod power;
 pub mod replays;
 mod search;
 mod setup;

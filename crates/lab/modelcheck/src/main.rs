@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use meshgate_modelcheck::{Clause, LARGE, Setup, replays, search};
+use meshgate_modelcheck::{Clause, LARGE, Setup, power, replays, search};
 
 /// Searches a model of the rules by which NAT state follows a guest.
 #[derive(Parser)]
@@ -14,6 +14,12 @@ enum Command {
     Clauses,
     /// Search the model of the tunnel's rules against replays
     Replays,
+    /// Search the model of a start after a power cut
+    Power {
+        /// How long a member's log gets
+        #[arg(default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=6))]
+        entries: u8,
+    },
     /// Run one search
     Search(Setup),
 }
@@ -34,6 +40,14 @@ fn main() -> ExitCode {
             println!("{setup:?}: {states} states, and taken twice after {failure:?}");
             failure.is_none()
         }),
+        Command::Power { entries } => {
+            let (has_old_member, has_old_agents, entries) = (true, true, entries.into());
+            let setup =
+                power::Setup { entries, has_old_member, has_old_agents, ..Default::default() };
+            let (states, failure) = power::search(&setup);
+            println!("{setup:?}: {states} states, and wrong after {failure:?}");
+            failure.is_none()
+        }
         Command::Search(setup) => is_safe(setup),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
