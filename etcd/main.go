@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -49,11 +50,7 @@ func run() error {
 		return err
 	}
 	cfg.SetupGlobalLoggers()
-	peerLobby, err := listen(cfg.ListenPeerUrls[0].Host, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
-	if err != nil {
-		return err
-	}
-	peers, err := transport.NewTLSListener(peerLobby, limitTLS(cfg, cfg.PeerTLSInfo))
+	peers, err := listenForPeers(cfg)
 	if err != nil {
 		return err
 	}
@@ -79,7 +76,9 @@ func run() error {
 		ReadTimeout: 5 * time.Minute,
 		ErrorLog:    log.New(io.Discard, "", 0),
 	}
-	go func() { failed <- raft.Serve(admittedPeers{peers}) }()
+	if peers != nil {
+		go func() { failed <- raft.Serve(admittedPeers{peers}) }()
+	}
 	if metrics != nil {
 		// Nobody shows a certificate here, so nobody leaves the lobby.
 		go func() { failed <- pageServer(etcd.Server).Serve(metrics) }()
@@ -116,6 +115,18 @@ func run() error {
 		osutil.Exit(0)
 	}
 	return err
+}
+
+// Without a certificate for peers there are none: the supervisor only reads a copy of its member's files.
+func listenForPeers(cfg *embed.Config) (net.Listener, error) {
+	if cfg.PeerTLSInfo.Empty() {
+		return nil, nil
+	}
+	lobby, err := listen(cfg.ListenPeerUrls[0].Host, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewTLSListener(lobby, limitTLS(cfg, cfg.PeerTLSInfo))
 }
 
 // etcd is ready once it has applied its own announcement. If that is lost, or comes inside a snapshot,

@@ -98,6 +98,8 @@ pub enum Command {
     NewEpoch(meshgate_store::NewEpochArgs),
     /// List each record that would stop a rollback to an earlier release
     CheckRollback(operator::rollback::Args),
+    /// Have the store go on without a member that is gone for good
+    GiveUp(meshgate_store::GiveUpArgs),
     /// Start a store member that is held back; if its disk is old, saved writes can be lost
     #[command(alias = "vouch")]
     ForceStart(meshgate_store::ForceStartArgs),
@@ -172,6 +174,7 @@ impl Command {
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),
             Self::NewEpoch(args) => meshgate_store::new_epoch(args).await?.into(),
             Self::CheckRollback(args) => operator::rollback::run(args).await?.into(),
+            Self::GiveUp(args) => meshgate_store::give_up(args).await?.into(),
             Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),

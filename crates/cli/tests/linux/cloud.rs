@@ -76,7 +76,10 @@ impl Cloud {
         let dir = tempfile::tempdir().unwrap();
         let mut up = Command::new(meshgate);
         up.args(["up", "--allow-faults"]);
-        up.args("--hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
+        if !flags.contains(&"--store-replicas") {
+            up.args(["--store-replicas", "1"]);
+        }
+        up.args("--hosts 3 --taps --outside-tun outside --dir".split(' '));
         let mut launcher =
             die_with_parent(up.arg(dir.path()).args(flags).stdout(Stdio::null())).spawn().unwrap();
         let manifest = dir.path().join("cluster.json");

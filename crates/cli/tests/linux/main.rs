@@ -39,6 +39,7 @@ mod offloads;
 mod operators;
 mod overload;
 mod pauses;
+mod power;
 mod private_vlans;
 mod provider;
 mod qemu;

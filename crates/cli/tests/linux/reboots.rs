@@ -57,7 +57,7 @@ pub fn power_off(cloud: &mut Cloud, agent: &str, log: Log) {
 }
 
 /// The config disk's copy of the log, once that has all that the agent has.
-fn saved_log(cloud: &Cloud, agent: &str) -> Vec<u8> {
+pub fn saved_log(cloud: &Cloud, agent: &str) -> Vec<u8> {
     let live = PathBuf::from(flag(cloud, agent, "--runtime-dir")).join("config.log");
     let mut saved = Vec::new();
     eventually("the disk has caught up", || {
@@ -76,7 +76,7 @@ fn await_reason(cloud: &Cloud, agent: &str, words: &str) {
     assert_eq!(gauge(cloud, agent, "healthy"), 0);
 }
 
-fn gauge(cloud: &Cloud, agent: &str, name: &str) -> u64 {
+pub fn gauge(cloud: &Cloud, agent: &str, name: &str) -> u64 {
     cloud.counters(agent).and_then(|all| all["gauges"][name].as_u64()).unwrap_or(0)
 }
 

@@ -2,8 +2,13 @@
 
 use meshgate_modelcheck::power::{Clause::*, Setup, search};
 
-const SMALL: Setup =
-    Setup { entries: 2, has_old_member: true, has_old_agents: true, is_strict: false, without: None };
+const SMALL: Setup = Setup {
+    entries: 2,
+    has_old_member: true,
+    has_old_agents: true,
+    is_strict: false,
+    without: None,
+};
 
 #[test]
 fn no_write_is_lost_and_no_history_forks_within_small_bounds() {

@@ -6,6 +6,7 @@
 
 mod commit_times;
 mod handshakes;
+mod interim;
 mod loading;
 mod metrics;
 mod probes;
@@ -20,12 +21,12 @@ use std::{io, thread};
 
 use anyhow::Context;
 use meshgate_pki::Credentials;
-use meshgate_store::{Store, StoreArgs};
+use meshgate_store::{Interim, Store, StoreArgs};
 use meshgate_telemetry::{Health, MetricsArgs, registry};
 use meshgate_wire::stream::ZoneTag;
 use tokio::sync::mpsc;
 
-use crate::{handshakes::Handshakes, metrics::Metrics, server::Server};
+use crate::{handshakes::Handshakes, interim::Source, metrics::Metrics, server::Server};
 
 /// How far the store's client may run ahead of the fan-out thread.
 const FEED_QUEUE_ITEMS: usize = 1024;
@@ -64,6 +65,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     meshgate_telemetry::register_certificate(&mut registry, move || credentials.expires_at());
     health.set_waiting("loading the store");
     let mut metrics = Metrics::register(&mut registry, health.clone());
+    let hearing = metrics.hearing.clone();
     if let Some(path) = &args.commit_log {
         metrics.commits.log_to(path)?;
     }
@@ -88,10 +90,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     named("fanout").spawn(move || stopped.send(server.run()))?;
     named("handshakes").spawn(move || also_stopped.send(handshakes.run(hand_over)))?;
     let store = Store::connect(&args.store).await?;
-    let mut from_store = store.follow();
+    let mut source = Source::new(store.clone(), Interim::open(&args.store)?, hearing);
     tokio::spawn(async move {
-        while let Some(item) = from_store.recv().await {
-            let Ok(item) = loading::prepare(item).await else { break };
+        while let Some(item) = source.next().await {
             if to_server.send(item).await.is_err() || waker.wake().is_err() {
                 break;
             }

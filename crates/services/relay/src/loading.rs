@@ -19,7 +19,7 @@ pub(crate) async fn prepare(item: Feed) -> Result<Feed<Loaded>, JoinError> {
     })
 }
 
-fn load(Snapshot { revision, tenants, globals }: Snapshot) -> Loaded {
+pub(crate) fn load(Snapshot { revision, tenants, globals }: Snapshot) -> Loaded {
     let count = tenants.len();
     let load =
         |all| side_by_side(all, |it: &meshgate_model::Change| it.records.len(), LoadedTenant::from);

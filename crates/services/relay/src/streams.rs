@@ -86,7 +86,7 @@ impl Stream {
                 self.may_stand_by = true;
                 return Ok(());
             }
-            Message::Agent(FromAgent::RollCall) if !self.has_called_roll => {
+            Message::Agent(FromAgent::RollCall { .. }) if !self.has_called_roll => {
                 self.has_called_roll = true;
                 return Ok(());
             }

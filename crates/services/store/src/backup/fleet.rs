@@ -37,7 +37,7 @@ pub(super) fn roster(tenants: &[Change]) -> Roster {
 }
 
 /// What `meshgate fleet` would print for these.
-pub(super) fn in_service(tenants: &[Change]) -> Vec<InService> {
+pub(crate) fn in_service(tenants: &[Change]) -> Vec<InService> {
     let turns = BTreeMap::from_iter(objects(tenants).filter_map(|(_, object)| match object {
         Object::RetiredName(it) => Some((&it.name, it.times)),
         _ => None,

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::advice;
 use super::decision::{Decision, Situation, Stage, decide, founding_token};
+use super::give_up::gather_or_presume;
 use super::peers::gather;
 use super::process::Launch;
 use super::rejoin::{SEGMENT_BYTES, check_room, find_majority, may_resume, replace, resume};
@@ -35,7 +36,7 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         let resting = failing && began.elapsed() < FAILING_REST;
         supervisor.set_stage(if resting { Stage::Failing } else { Stage::Waiting });
         let forced = *supervisor.forced.borrow();
-        let reports = gather(supervisor).await;
+        let reports = gather_or_presume(supervisor).await;
         let majority = find_majority(supervisor, &reports).await;
         let complete = reports.iter().all(Option::is_some);
         let leaderless = reports.iter().flatten().all(|report| report.stage != Stage::Led);
@@ -137,7 +138,7 @@ async fn claim(
 ) -> Result<Launch, String> {
     supervisor.set_stage(Stage::Started);
     let token = founding_token(&before.reports);
-    if decide(&Situation { reports: gather(supervisor).await, ..before }) != decision {
+    if decide(&Situation { reports: gather_or_presume(supervisor).await, ..before }) != decision {
         return Err("waiting for the members' reports to settle".into());
     }
     if decision == Decision::Start {

@@ -2,6 +2,7 @@
 
 use super::config::Config;
 use super::decision::{Disk, Report, Wait, majority};
+use super::give_up::{LACKS_WRITES, has_enough_logs};
 
 pub(super) const NO_LEADER: &str = "waiting for a majority to elect a leader; each other member's log or \
                          /healthz says what it waits for";
@@ -11,6 +12,15 @@ fn force_start(config: &Config, member: usize) -> String {
     format!(
         "meshgate force-start --member {address} --credentials {} --fleet FILE",
         credentials.display()
+    )
+}
+
+fn give_up(config: &Config, names: &[&str]) -> String {
+    let (address, credentials) = (config.own().address, config.args.credentials.display());
+    format!(
+        "to go on without what is gone for good, run `meshgate give-up {} --member {address} \
+         --credentials {credentials}`",
+        names.join(" ")
     )
 }
 
@@ -45,6 +55,13 @@ pub(super) fn held_back(config: &Config, wait: &Wait, reports: &[Option<Report>]
         Wait::Reports(silent) => {
             let names: Vec<_> =
                 silent.iter().map(|&it| &config.args.members[it].name[..]).collect();
+            let hint = match rebuild(config, reports) {
+                Some(command) if reports.iter().flatten().any(|it| it.lacks_writes) => {
+                    format!("; {LACKS_WRITES}: {command}")
+                }
+                _ if has_enough_logs(reports) => format!("; {}{hint}", give_up(config, &names)),
+                _ => hint,
+            };
             format!(
                 "this disk may be old or empty and there is no majority; \
                  waiting for {} to start and report{hint}",
@@ -52,6 +69,11 @@ pub(super) fn held_back(config: &Config, wait: &Wait, reports: &[Option<Report>]
             )
         }
         Wait::Majority => format!("waiting for the other members to form a majority{hint}"),
+        Wait::NewEpoch(best) => format!(
+            "agents were given writes that were never confirmed, and that the most advanced log \
+             lacks, so a new epoch must begin; run `{} --alone`, which loses no confirmed write",
+            force_start(config, *best)
+        ),
         Wait::Operator => format!(
             "most disks are empty or damaged, so saved writes may be lost; bring the disks back, \
              or run {}empty every member and `meshgate restore` a backup",

@@ -284,15 +284,7 @@ mod tests {
     #[tokio::test]
     async fn probation_does_not_end_under_a_member_that_is_starting() {
         let wait = |is_any, stage, is_on_probation| {
-            let (disk, is_promoting, has_few_voters) = (Disk::Empty, false, false);
-            let report = Report {
-                stage,
-                disk,
-                is_on_probation,
-                is_promoting,
-                has_few_voters,
-                token: Default::default(),
-            };
+            let report = Report { is_on_probation, ..Report::new(Disk::Empty, stage) };
             wait_while(is_any, move || async move { vec![report] })
         };
         let waits = |is_any, stage, on_probation| {

@@ -10,6 +10,8 @@
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
+//! pinned               there from when relays are given an interim copy until the member serves; see `Pin`
+//! interim/             a copy of `etcd/`, while that is being read
 //! db.replaced          the last database that gave way, in case it was the sound one
 //! token                names the store that this member is founding
 //! seal                 rewritten at each start without a proof; see the rollback guard
@@ -26,7 +28,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
 
-use super::decision::{Disk, Log};
+use super::decision::{Disk, Log, Pin};
 use super::maintenance::LOW_DISK_BYTES;
 use super::wal::Wal;
 
@@ -38,6 +40,7 @@ const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
+const PINNED: &str = "pinned";
 const REPLACED: &str = "db.replaced";
 const TOKEN: &str = "token";
 const KEEPS_VOTE: &str = "keeps its vote\n";
@@ -77,6 +80,11 @@ impl Files {
         self.0.join("etcd/member/wal")
     }
 
+    /// The folder of the database.
+    pub fn snapshots(&self) -> PathBuf {
+        self.0.join("etcd/member/snap")
+    }
+
     pub fn database(&self) -> PathBuf {
         self.0.join("etcd/member/snap/db")
     }
@@ -91,7 +99,7 @@ impl Files {
 
     /// The size of the database, with that of one that is arriving.
     pub fn database_bytes(&self) -> u64 {
-        bytes_in(&self.0.join("etcd/member/snap"))
+        bytes_in(&self.snapshots())
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -111,6 +119,10 @@ impl Files {
     /// From now on the database is kept if another takes its place, also by etcd.
     pub fn note_dispute(&self) -> io::Result<()> {
         self.set(DISPUTED, Some(""))
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.has(DISPUTED)
     }
 
     /// Call it once every member has agreed with the database, which had this [stamp](Self::copy_stamp).
@@ -240,6 +252,14 @@ impl DataDir {
         self.files.set(PROMOTING, promoting.then_some(""))
     }
 
+    pub fn pin(&self) -> Option<Pin> {
+        serde_json::from_str(&self.files.read(PINNED)?).ok()
+    }
+
+    pub fn set_pin(&self, pin: Pin) -> io::Result<()> {
+        self.files.set(PINNED, Some(&serde_json::to_string(&pin)?))
+    }
+
     pub fn set_damaged(&self) -> io::Result<()> {
         self.files.set(DAMAGED, Some(""))
     }
@@ -268,7 +288,9 @@ impl DataDir {
     pub fn settle(&mut self) -> io::Result<()> {
         // The next store that this member founds must be another.
         self.fresh_token = rand::random();
-        [PROMOTING, ALONE, TOKEN].into_iter().try_for_each(|name| self.files.set(name, None))
+        [PROMOTING, ALONE, TOKEN, PINNED]
+            .into_iter()
+            .try_for_each(|name| self.files.set(name, None))
     }
 
     /// That of an interrupted founding, or else a random number.

@@ -7,10 +7,13 @@
 //! That takes every member's report. A silent one may hold the only copy of a write, and no note on
 //! the others' disks can rule that out, as the note would be rolled back with its disk.
 
+mod pins;
+
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::pins::{Pin, TermEnds, interim_end};
 use super::state::ForceStart;
 
 /// An entry of the Raft log. The order is the one that elections use.
@@ -77,6 +80,33 @@ pub(super) struct Report {
     /// Goes into a new store's cluster id. All founders take one member's.
     #[serde(default)]
     pub token: u64,
+    /// Relays have been given a log that ended here.
+    #[serde(default)]
+    pub pin: Option<Pin>,
+    #[serde(default)]
+    pub term_ends: TermEnds,
+    /// It has the most advanced log of those that wait, and a relay has heard of later writes.
+    #[serde(default)]
+    pub lacks_writes: bool,
+}
+
+impl Report {
+    /// One with nothing else to note.
+    pub fn new(disk: Disk, stage: Stage) -> Self {
+        let (is_on_probation, is_promoting, has_few_voters, lacks_writes) = Default::default();
+        let (token, pin, term_ends) = Default::default();
+        Self {
+            disk,
+            stage,
+            is_on_probation,
+            is_promoting,
+            has_few_voters,
+            token,
+            pin,
+            term_ends,
+            lacks_writes,
+        }
+    }
 }
 
 /// What the supervisor of a member whose disk is not proved current knows.
@@ -116,6 +146,8 @@ pub(super) enum Wait {
     Majority,
     /// For an operator: too few disks hold this cluster's log.
     Operator,
+    /// For an operator too: agents use writes that the most advanced log, which is this member's, lacks.
+    NewEpoch(usize),
 }
 
 pub(super) fn decide(situation: &Situation) -> Decision {
@@ -145,6 +177,9 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     }
     match positions(&reports) {
         None => Decision::Wait(Wait::Operator),
+        Some(positions) if let Some(best) = pins::broken_by(&reports, &positions) => {
+            Decision::Wait(Wait::NewEpoch(best))
+        }
         Some(positions) if may_start(situation, &reports, &positions) => Decision::Start,
         Some(_) => Decision::Wait(Wait::Majority),
     }

@@ -8,9 +8,10 @@ use meshgate_pki::Credentials;
 use meshgate_telemetry::tell;
 
 use super::config::first_of_three;
-use super::peers::{Ask, Link, MAX_LINE_BYTES};
+use super::peers::{Ask, Link};
 use super::state::{ForceStart, ForcedFleet, Outcome};
 use crate::backup::fleet::Fleet;
+use crate::lines::MAX_LINE_BYTES;
 
 /// Starts a store member that is held back. If its disk is old, saved writes can be lost.
 #[derive(Clone, Debug, clap::Args)]

@@ -17,6 +17,7 @@ pub(super) struct Metrics {
     pub quota_bytes: Gauge,
     pub disk_free_bytes: Gauge,
     pub unverified: Gauge,
+    pub interim: Gauge,
     pub starts: Counter,
     pub rejoins: Counter,
     pub early_elections: Counter,
@@ -37,6 +38,11 @@ impl Metrics {
             ("quota_bytes", "The size at which writes are refused", &self.quota_bytes),
             ("disk_free_bytes", "Free space on the data's file system", &self.disk_free_bytes),
             ("unverified", "1 while the member is held back because of its disk", &self.unverified),
+            (
+                "interim",
+                "1 while it waits for a silent member, and offers relays a copy",
+                &self.interim,
+            ),
         ] {
             registry.register(name, help, gauge.clone());
         }

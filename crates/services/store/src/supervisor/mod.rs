@@ -2,7 +2,7 @@
 //!
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. The [`gate`] checks the log again once etcd has read it.
-//! While etcd runs, [`monitor`] and
+//! While a majority waits, [`interim`] keeps VMs talking. While etcd runs, [`monitor`] and
 //! [`maintenance`] look after it, [`election`] replaces a leader that has failed and [`handover`] one that is slow,
 //! [`check`] compares
 //! its database with the others', and [`standing`] ends it if it is of no use.
@@ -19,8 +19,10 @@ mod election;
 mod epochs;
 mod force_start;
 mod gate;
+mod give_up;
 mod guard;
 mod handover;
+mod interim;
 mod log_writers;
 mod maintenance;
 mod metrics;
@@ -35,6 +37,7 @@ mod wal;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -49,6 +52,7 @@ use self::data::{DataDir, Trial};
 use self::decision::{Disk, Stage};
 pub use self::force_start::{ForceStartArgs, force_start};
 use self::gate::{Gate, WentBack};
+pub use self::give_up::{GiveUpArgs, give_up};
 pub use self::guard::{GuardArgs, write_guard};
 use self::guard::{Proof, RollbackGuard};
 use self::process::Launch;
@@ -115,6 +119,9 @@ impl EtcdRunner {
         let mut data = DataDir::open(&args.dir, &args.name).await?;
         let guard = RollbackGuard::open(&args.runtime_dir, &args.name, &args.dir)?;
         process::preflight(&config)?;
+        if let Err(error) = interim::remove_leftovers(&data.files) {
+            tracing::warn!("cannot write to --dir: {error}");
+        }
         let address = supervisor_address(config.listen());
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
@@ -194,8 +201,14 @@ impl EtcdRunner {
     async fn admit(&mut self, failing: bool) -> anyhow::Result<Launch> {
         self.guard.forget().context("cannot write to --runtime-dir")?;
         self.supervisor.metrics.unverified.set(1);
-        let launch = admission::admit(&self.supervisor, failing).await;
+        let launch = tokio::select! {
+            launch = admission::admit(&self.supervisor, failing) => launch,
+            never = interim::serve(&self.supervisor) => match never {},
+        };
         self.supervisor.metrics.unverified.set(0);
+        self.supervisor.metrics.interim.set(0);
+        self.supervisor.lacks_writes.store(false, Ordering::Relaxed);
+        *self.supervisor.given_up.lock() = None;
         Ok(launch)
     }
 

@@ -14,21 +14,20 @@ use parking_lot::Mutex;
 use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
 
 use super::arbiter::search_log;
 use super::config::supervisor_address;
-use super::decision::{Report, Stage};
+use super::decision::{Pin, Report, Stage};
 use super::state::{ForceStart, ForcedFleet, Supervisor};
 use super::wal::Wal;
 use crate::etcd::dial_tls;
+use crate::lines::{receive, send};
 
-/// The longest holds a fleet file, which etcd must then take in one request.
-pub(super) const MAX_LINE_BYTES: u64 = 1 << 20;
 /// Supervisors ask each other again and again, so they can give up soon.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// An operator asks once, and a member in trouble may be slow. An order that is given up may still be obeyed.
@@ -55,6 +54,12 @@ pub(super) enum Ask {
     SearchLog { other: SocketAddr, revision: u64 },
     /// Answered by whether the log has every entry since the store began.
     IsLogWhole,
+    /// Answered by whether it has saved the pin, and still waits.
+    Pin(Pin),
+    /// An operator's word that the members of these names are gone. Answered by an `Outcome`.
+    GiveUp(Vec<String>),
+    /// The same from the supervisor that has checked it, with their places. Answered by `()`.
+    GoOnWithout(Vec<usize>),
 }
 
 /// The members' addresses, and those that have shown a certificate. Strangers cannot crowd them out.
@@ -90,7 +95,10 @@ async fn converse(
 ) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
-        let is_slow = matches!(ask, Ask::ForceStart(..) | Ask::SearchLog { .. } | Ask::IsLogWhole);
+        let is_slow = matches!(
+            ask,
+            Ask::ForceStart(..) | Ask::GiveUp(_) | Ask::SearchLog { .. } | Ask::IsLogWhole
+        );
         let patience = if is_slow { LONG_TIMEOUT } else { ASKER_TIMEOUT };
         timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
@@ -123,6 +131,12 @@ async fn answer(
                 supervisor.stand_back.notify_waiters();
             }
             send(stream, &is_leaderless).await
+        }
+        Ask::Pin(end) => send(stream, &super::interim::pin(supervisor, *end)).await,
+        Ask::GiveUp(names) => send(stream, &super::give_up::obey(supervisor, names).await).await,
+        Ask::GoOnWithout(members) => {
+            *supervisor.given_up.lock() = Some((members.clone(), Instant::now()));
+            send(stream, &()).await
         }
         Ask::Tunnel => send(stream, &()).await,
         Ask::SearchLog { other, revision } => {
@@ -199,17 +213,4 @@ pub(super) async fn gather(supervisor: &Supervisor) -> Vec<Option<Report>> {
         report.inspect_err(|error| tracing::debug!("{error:#}")).ok()
     }))
     .await
-}
-
-async fn send(stream: &mut (impl AsyncWrite + Unpin), it: &impl Serialize) -> anyhow::Result<()> {
-    let mut line = serde_json::to_vec(it)?;
-    line.push(b'\n');
-    stream.write_all(&line).await?;
-    Ok(stream.flush().await?)
-}
-
-async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<T> {
-    let mut line = String::new();
-    BufReader::new(stream.take(MAX_LINE_BYTES)).read_line(&mut line).await?;
-    Ok(serde_json::from_str(&line)?)
 }

@@ -16,6 +16,7 @@ use super::config::{Config, Member};
 use super::data::{DataDir, Files};
 use super::decision::{Disk, Report, Stage, are_few};
 use super::election::Leaderless;
+use super::give_up::GivenUp;
 use super::metrics::Metrics;
 use super::peers::{Link, gather};
 use super::process::Launch;
@@ -79,6 +80,9 @@ pub(super) struct Supervisor {
     orders: Mutex<Orders>,
     /// What came with the latest order.
     pub forced_fleet: Mutex<Option<ForcedFleet>>,
+    pub given_up: Mutex<GivenUp>,
+    /// See [`Report::lacks_writes`].
+    pub lacks_writes: AtomicBool,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
@@ -120,6 +124,8 @@ impl Supervisor {
             forced: watch::Sender::new(None),
             orders: Mutex::default(),
             forced_fleet: Mutex::default(),
+            given_up: Mutex::default(),
+            lacks_writes: AtomicBool::new(false),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
             trials: Mutex::default(),
@@ -164,10 +170,22 @@ impl Supervisor {
     /// The log is read now: others must not take a running member for less advanced than it is.
     pub fn report(&self) -> Report {
         let (stage, is_on_probation) = (*self.stage.lock(), self.is_on_probation());
+        let lacks_writes = stage == Stage::Waiting && self.lacks_writes.load(Ordering::Relaxed);
         let mut data = self.data.lock();
         let (is_promoting, token) = (data.is_promoting(), data.token());
         let has_few_voters = data.has_few_voters();
-        Report { stage, disk: data.inspect(), is_on_probation, is_promoting, has_few_voters, token }
+        let (disk, pin, term_ends) = (data.inspect(), data.pin(), data.wal.term_ends());
+        Report {
+            stage,
+            disk,
+            is_on_probation,
+            is_promoting,
+            has_few_voters,
+            token,
+            pin,
+            term_ends,
+            lacks_writes,
+        }
     }
 
     /// Notes on the disk whether a store with so many voters has too few.

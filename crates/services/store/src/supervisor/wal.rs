@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::decision::{Log, Position};
+use super::decision::{Log, Position, TermEnds};
 use crate::etcd::logged::LoggedPuts;
 
 /// The newest segment may be too new to hold an entry.
@@ -110,6 +110,7 @@ pub(super) struct Wal {
     crc: u32,
     log: Log,
     vote: u64,
+    term_ends: TermEnds,
     /// etcd ignores a snapshot until a commit index that covers it follows.
     snapshot: Option<Position>,
     /// Whether what has been read leaves out an entry, counting from the very first.
@@ -121,8 +122,8 @@ pub(super) struct Wal {
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
         let (mark, last) = (Mark::default(), Bytes::new());
-        let log = Log::default();
-        Self { dir, mark, last, crc: 0, log, vote: 0, snapshot: None, has_gap: false, puts: None }
+        let (log, term_ends, snapshot, puts) = Default::default();
+        Self { dir, mark, last, crc: 0, log, vote: 0, term_ends, snapshot, has_gap: false, puts }
     }
 
     /// Whether the log in `dir` holds every entry from the very first up to `index`, undamaged.
@@ -159,6 +160,10 @@ impl Wal {
     /// What has been read so far.
     pub fn log(&self) -> Log {
         self.log
+    }
+
+    pub fn term_ends(&self) -> TermEnds {
+        self.term_ends
     }
 
     /// Whether what has been read is all that this log ever held.
@@ -279,6 +284,7 @@ impl Wal {
                 let Entry { term, index, request } = Entry::decode(record.data.clone())?;
                 self.puts.iter_mut().for_each(|puts| puts.note(request.clone()));
                 self.has_gap |= index > self.log.last.index + 1;
+                self.term_ends.append(self.log.last, Position { term, index });
                 self.log.last = Position { term, index };
             }
             SNAPSHOT => {
@@ -292,7 +298,9 @@ impl Wal {
                 // A member's own snapshots lie within its log. One from the leader replaces it.
                 let snapshot = self.snapshot.take_if(|snapshot| snapshot.index <= commit);
                 let newer = snapshot.filter(|it| it.index > last.index || it.term > last.term);
-                self.has_gap |= newer.is_some();
+                if newer.is_some() {
+                    (self.has_gap, self.term_ends) = (true, TermEnds::default());
+                }
                 self.log.last = newer.unwrap_or(last);
             }
             _ => {}

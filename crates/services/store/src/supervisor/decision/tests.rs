@@ -6,19 +6,8 @@ fn log(index: u64) -> Disk {
     Disk::Voter(Log { cluster_id: 1, member_id: 0, term: 2, last: Position { term: 2, index } })
 }
 
-fn report(disk: Disk, stage: Stage) -> Report {
-    Report {
-        disk,
-        stage,
-        is_on_probation: false,
-        is_promoting: false,
-        has_few_voters: false,
-        token: 0,
-    }
-}
-
 fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
-    disks.iter().map(|&disk| Some(report(disk, Stage::Waiting))).collect()
+    disks.iter().map(|&disk| Some(Report::new(disk, Stage::Waiting))).collect()
 }
 
 fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
@@ -26,7 +15,7 @@ fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
     Situation { me, reports, others_have_majority: false, forced: None, stalled: false }
 }
 
-fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
+pub(super) fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
     (0..reports.len()).map(|me| decide(&situation(me, reports))).collect()
 }
 
@@ -62,7 +51,8 @@ fn forced_starts_reach_a_majority_and_none_lacks_the_best_log_that_answers() {
     for case in 0..6u64.pow(4) {
         let kinds = [0, 1, 2, 3].map(|member| case / 6u64.pow(member) % 6);
         let stage = |kind| if kind < 3 { Stage::Waiting } else { Stage::Started };
-        let mut reports = Vec::from(kinds.map(|kind| Some(report(log(kind % 3), stage(kind)))));
+        let mut reports =
+            Vec::from(kinds.map(|kind| Some(Report::new(log(kind % 3), stage(kind)))));
         reports.push(None);
         let best = log(kinds.iter().map(|kind| kind % 3).max().unwrap());
         let running = |reports: &[Option<Report>]| {
@@ -73,7 +63,7 @@ fn forced_starts_reach_a_majority_and_none_lacks_the_best_log_that_answers() {
             let forced = Situation { forced: Some(ForceStart::Current), ..situation(me, &reports) };
             if decide(&forced) == Decision::Start {
                 let disk = log(kinds[me] % 3);
-                reports[me] = Some(report(disk, Stage::Started));
+                reports[me] = Some(Report::new(disk, Stage::Started));
                 let laggards = running(&reports).iter().filter(|&&it| it != best).count();
                 assert!(disk == best || laggards < 3, "unsafe: {kinds:?}");
             }
@@ -112,14 +102,14 @@ fn another_clusters_disk_counts_for_nothing() {
 #[test]
 fn nobody_in_doubt_starts_under_a_leader() {
     let mut reports = waiting(&[log(7); 3]);
-    reports[2] = Some(report(log(7), Stage::Led));
+    reports[2] = Some(Report::new(log(7), Stage::Led));
     assert_eq!(decide(&situation(0, &reports)), LATER);
 }
 
 #[test]
 fn a_learner_that_still_names_a_leader_holds_nobody_back() {
     let mut reports = waiting(&[log(7); 3]);
-    reports[2] = Some(report(Disk::Learner, Stage::Led));
+    reports[2] = Some(Report::new(Disk::Learner, Stage::Led));
     assert_eq!(decide(&situation(0, &reports)), Decision::Start);
 }
 
@@ -133,7 +123,7 @@ fn a_laggard_that_may_have_no_vote_goes_after_one_that_has() {
 #[test]
 fn an_interrupted_founding_keeps_its_token_although_the_first_member_has_lost_it() {
     let newborn = Disk::Voter(Log { term: 1, ..Log::default() });
-    let with = |disk, token| Some(Report { token, ..report(disk, Stage::Waiting) });
+    let with = |disk, token| Some(Report { token, ..Report::new(disk, Stage::Waiting) });
     assert_eq!(founding_token(&[with(EMPTY, 1), with(EMPTY, 2), with(EMPTY, 3)]), 1);
     assert_eq!(founding_token(&[with(EMPTY, 9), with(newborn, 1), with(EMPTY, 3)]), 1);
 }
@@ -145,7 +135,7 @@ fn no_majority_with_a_doubted_member_lacks_the_best_log() {
     let stages = [Stage::Waiting, Stage::Started, Stage::Failing];
     let kinds: Vec<_> = disks
         .iter()
-        .flat_map(|&disk| stages.map(|stage| report(disk, stage)))
+        .flat_map(|&disk| stages.map(|stage| Report::new(disk, stage)))
         .filter(|report| report.disk != EMPTY || report.stage == Stage::Waiting)
         .collect();
     for members in [3, 5] {
