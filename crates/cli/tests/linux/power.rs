@@ -172,6 +172,9 @@ fn vms_talk_after_each_power_cut_beside_a_dead_member_and_writes_wait_for_it() {
         site.guests[0].exchange(SERVER, &site.cloud.internet);
         assert!(MEMBERS[..2].iter().all(|it| !site.log(it).contains("starting etcd")));
     }
+    // A relay that starts late meets members that already offer their copy.
+    site.switch_on_all_but(&["store-2"]);
+    site.await_words("relay-1", "serving its members' interim copy");
     site.switch_on_all_but(&[]);
     site.await_writes();
 }

@@ -173,6 +173,16 @@ fn failover(report: &Report) -> Section {
         }
         rows.push(row(&format!("fault at {} s", number(fault.at_s)), text));
     }
+    for cut in &report.power_cuts {
+        let text = format!("{}: the API answered after {}", cut.label, millis(cut.api_ms));
+        rows.push(row(&format!("fault at {} s", number(cut.at_s)), text));
+        for (whom, it) in [("  VM to VM", cut.to_vm_ms), ("  VM to the outside", cut.to_outside_ms)]
+        {
+            let [first, median, last] = [it.first, it.p50, it.last].map(millis);
+            let text = format!("first {first}, median {median}, last {last} (of {} VMs)", it.vms);
+            rows.push(row(whom, text));
+        }
+    }
     Section { title: "Failover", rows }
 }
 

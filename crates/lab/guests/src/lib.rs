@@ -39,8 +39,8 @@ pub use notice::{Notice, Step};
 pub use packet::MTU;
 pub use shard_map::{GeneratorIx, ShardMap};
 pub use stats::{
-    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Sighting, Sightings,
-    SpotCheck, Stale, Stats, Violation, Work,
+    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Reach, Sighting,
+    Sightings, SpotCheck, Stale, Stats, Violation, Work,
 };
 pub use traffic::expected_loads;
 pub use tunnel_hops::TunnelHops;

@@ -25,7 +25,7 @@ pub enum Objection {
          start the silent member"
     )]
     Ahead(String),
-    /// These gateways have shown no config.
+    /// These gateways have not spoken.
     #[error("waiting for {} to say what their disks hold", .0.join(", "))]
     Unheard(Vec<String>),
 }
@@ -33,18 +33,17 @@ pub enum Objection {
 /// What the agents have told one relay.
 #[derive(Debug, Default)]
 pub struct Witnesses {
-    /// Each agent's latest word, and when it came.
+    /// The most that each agent has held, and when it last spoke.
     heard: BTreeMap<String, (Revision, Now)>,
     /// The revision on offer, and when that was first and last seen.
     offer: Option<(Revision, Now, Now)>,
 }
 
 impl Witnesses {
-    /// An agent holds this much. One that holds nothing is no witness.
+    /// An agent holds this much.
     pub fn hear(&mut self, name: &str, holds: Revision, now: Now) {
-        if holds > Revision::ZERO {
-            self.heard.insert(name.to_owned(), (holds, now));
-        }
+        let heard = self.heard.entry(name.to_owned()).or_default();
+        *heard = (holds.max(heard.0), now);
     }
 
     /// The most that any agent holds.
@@ -67,7 +66,11 @@ impl Witnesses {
         }
         let is_unheard = |name: &&String| self.heard.get(*name).is_none_or(|(_, at)| *at < since);
         let unheard = Vec::from_iter(gateways.iter().filter(is_unheard).cloned());
-        let may_lack = if now < since + PATIENCE { 0 } else { gateways.len() / 2 };
+        // One that has lost its disk need not be waited for, but stands in for no other.
+        let has_config =
+            |name: &&String| self.heard.get(*name).is_some_and(|it| it.0 > Revision::ZERO);
+        let witnesses = gateways.iter().filter(|it| !is_unheard(it)).filter(has_config).count();
+        let may_lack = if now < since + PATIENCE { 0 } else { witnesses };
         if unheard.len() > may_lack { Err(Objection::Unheard(unheard)) } else { Ok(()) }
     }
 }
@@ -94,7 +97,6 @@ mod tests {
         let (mut it, all) = (Witnesses::default(), ["a", "b", "c"]);
         assert_eq!(offer(&mut it, &all, 0, 1), unheard(&all));
         it.hear("a", COPY, Now::from_secs(1));
-        it.hear("b", Revision::ZERO, Now::from_secs(1));
         it.hear("host", COPY, Now::from_secs(1));
         assert_eq!(offer(&mut it, &all, 1, 9), unheard(&["b", "c"]));
         assert_eq!(offer(&mut it, &all[..1], 9, 9), Ok(()));
@@ -103,6 +105,14 @@ mod tests {
         assert_eq!(offer(&mut it, &all, 10, 60), unheard(&["b", "c"]));
         it.hear("b", Revision(7), Now::from_secs(60));
         assert_eq!(offer(&mut it, &all, 60, 61), Ok(()));
+    }
+
+    #[test]
+    fn a_gateway_that_has_lost_its_disk_is_not_waited_for_and_stands_in_for_no_other() {
+        let mut it = Witnesses::default();
+        it.hear("a", Revision::ZERO, Now::ZERO);
+        assert_eq!(offer(&mut it, &["a"], 0, 0), Ok(()));
+        assert_eq!(offer(&mut it, &["a", "b"], 0, 60), unheard(&["b"]));
     }
 
     #[test]

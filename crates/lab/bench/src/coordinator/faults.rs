@@ -45,8 +45,24 @@ impl Watch<'_> {
             }
             over = clock.now();
         }
+        if planned.is_power_cut() {
+            return Some(self.await_talk(planned).await);
+        }
         notifier.tell_all(Notice::FaultEnded { fault, at: over });
         outage.then_some((planned.at, over))
+    }
+
+    /// A power cut excuses lost packets until every VM talks again, and late changes until the API answers too.
+    async fn await_talk(&self, planned: &Fault) -> Span {
+        let Stage { site, notifier, board, clock, api_driver, .. } = self.stage;
+        while !board.borrow().all_talk() && clock.now() < site.plan.end_at {
+            tokio::time::sleep(POLL).await;
+        }
+        notifier.tell_all(Notice::FaultEnded { fault: self.fault, at: clock.now() });
+        while !api_driver.can_read().await && clock.now() < planned.until + RECOVERY_TIMEOUT {
+            tokio::time::sleep(POLL).await;
+        }
+        (planned.at, clock.now())
     }
 
     async fn name_victims(&self, planned: &Fault) -> Vec<HostIx> {

@@ -36,6 +36,11 @@ impl ProgressTable {
         self.heartbeats.iter().all(|heartbeat| heartbeat.idle)
     }
 
+    /// Whether every VM has been answered since the last power cut.
+    pub fn all_talk(&self) -> bool {
+        self.sum(|heartbeat| heartbeat.unanswered) == 0
+    }
+
     /// When the last machine undid this fault, if all have.
     pub fn fault_over(&self, fault: u32) -> Option<Micros> {
         let times = &self.undone[fault as usize];

@@ -127,6 +127,7 @@ async fn inflict(
                 Disk::Kept => launcher::Disk::Kept,
                 Disk::Empty => launcher::Disk::Empty,
                 Disk::Old => launcher::Disk::Old,
+                Disk::Rebooted => launcher::Disk::Rebooted,
             };
             launcher::Fault::Kill { victims, disk }
         }

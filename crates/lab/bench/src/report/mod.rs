@@ -49,6 +49,8 @@ pub struct Report {
     pub breakdown: Option<Breakdown>,
     /// One for each fault.
     pub after_faults: Vec<AfterFault>,
+    #[serde(default)]
+    pub power_cuts: Vec<PowerCut>,
     /// By how much the store's Raft term rose.
     pub store_elections: u64,
     /// How often an agent opened another stream to a relay.
@@ -135,6 +137,27 @@ impl Spread {
         let count = times.len() as u64;
         Self { p50: percentile(50), p99: percentile(99), max: percentile(100), count }
     }
+}
+
+/// The recovery from a power cut. Times count from when the processes are started again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PowerCut {
+    pub at_s: f64,
+    pub label: String,
+    pub to_vm_ms: FirstAnswers,
+    pub to_outside_ms: FirstAnswers,
+    pub api_ms: f64,
+}
+
+/// When each VM had its first answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FirstAnswers {
+    pub first: f64,
+    pub p50: f64,
+    pub p99: f64,
+    pub last: f64,
+    pub vms: u64,
+    pub never: u64,
 }
 
 /// Times of sampled changes, in milliseconds. Each counts for as many changes as it stands for.

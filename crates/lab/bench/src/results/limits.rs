@@ -27,6 +27,11 @@ pub(super) fn missed(plan: &Plan, report: &Report, stats: &Stats) -> Vec<String>
         missed.push("a new load balancer carried nothing".to_owned());
     }
 
+    for cut in report.power_cuts.iter().filter(|it| it.to_vm_ms.never + it.to_outside_ms.never > 0)
+    {
+        missed.push(format!("some VMs never talked again after the power cut at {} s", cut.at_s));
+    }
+
     // A tenant that floods may pay for it.
     let floods: HashSet<_> =
         plan.floods.iter().flat_map(|it| &it.vms).map(|&vm| plan.vm(vm).tenant).collect();

@@ -146,6 +146,11 @@ impl Run<'_> {
             effect_ms: self.effects.effects(&self.measured),
             probed_effect_ms: self.effects.probed(&self.measured),
             after_faults: self.effects.after_faults(),
+            power_cuts: super::power_cuts::describe(
+                self.plan,
+                &self.coordinator.outages,
+                &self.sum.stats,
+            ),
             false_alarms: self.sum.false_alarms,
             store_elections: self.coordinator.store_elections,
             agent_reconnections: self
@@ -322,6 +327,7 @@ impl Run<'_> {
                     | Event::Cut(_)
                     | Event::Slow(_)
                     | Event::Delay(_)
+                    | Event::PowerCut { .. }
                     | Event::Lose { .. }
             ),
         };

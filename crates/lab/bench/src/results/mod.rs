@@ -7,6 +7,7 @@ mod effects;
 mod limits;
 mod machines;
 mod merge;
+mod power_cuts;
 mod samples;
 mod tables;
 mod times;
@@ -39,7 +40,7 @@ use crate::{
 
 const EXTENSION: &str = "result";
 /// Raise the number when any type in the file changes.
-const MAGIC: &[u8] = b"meshgate result 5\n";
+const MAGIC: &[u8] = b"meshgate result 6\n";
 
 /// What one machine found.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -84,6 +84,8 @@ pub struct Progress {
     pub retried: u64,
     /// Of every kind.
     pub violations: u64,
+    /// First answers that VMs still wait for, after a power cut.
+    pub unanswered: u64,
     /// Whether the run is over and no guest of this generator waits for an answer.
     pub idle: bool,
     /// The connections that each agent has carried.
@@ -167,6 +169,7 @@ impl Generator {
             all.completed += one.completed;
             all.retried += one.retried;
             all.violations += one.violations;
+            all.unanswered += one.unanswered;
             all.idle &= one.idle;
             for (agent, count) in one.by_agent {
                 *by_agent.entry(agent).or_default() += count;

@@ -256,6 +256,10 @@ impl Shard {
                 self.reset(slot);
                 self.cold.answered(probe);
             }
+            (Role::First(reach), ..) => {
+                self.reset(slot);
+                self.on_first_answer(mark.caller, reach);
+            }
             (Role::Spot(_), ..) => self.on_spot_answer(slot, mark.part),
             (Role::Control(probe), ..) => {
                 self.reset(slot);

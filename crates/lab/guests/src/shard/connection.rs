@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
-    SpotCheck,
+    Reach, SpotCheck,
     call::{Call, GIVE_UP, NEVER, Party, TRANSMISSIONS, Time},
     oracle::Tries,
     packet::{
@@ -103,6 +103,8 @@ pub(super) enum Role {
     Spot(SpotCheck),
     /// Established ahead of a move, to time it.
     MoveProbe(ProberId),
+    /// A probe by a VM that has booted after a power cut.
+    First(Reach),
 }
 
 impl Role {
@@ -110,7 +112,12 @@ impl Role {
     pub fn is_probe(self) -> bool {
         matches!(
             self,
-            Self::Probe { .. } | Self::Cold(_) | Self::Control(_) | Self::Held(_) | Self::Spot(_)
+            Self::Probe { .. }
+                | Self::Cold(_)
+                | Self::Control(_)
+                | Self::Held(_)
+                | Self::Spot(_)
+                | Self::First(_)
         )
     }
 }
@@ -295,6 +302,13 @@ impl Connections {
         }
         self.owners[slot as usize] = None;
         self.free.push_back(slot);
+    }
+
+    /// Those that belong to VMs.
+    pub fn of_vms(&self) -> Vec<Slot> {
+        let slots =
+            (0..).zip(&self.owners).filter(|(_, it)| it.is_some_and(|it| it.vm().is_some()));
+        slots.map(|(slot, _)| slot).collect()
     }
 
     /// Removes all of a guest's connections, and returns them with their former slots.

@@ -7,6 +7,7 @@
 //! spot_checks             rare kinds of traffic
 //! link                    ARP, and which agent gets a packet
 //! migration               a VM stops here, and resumes where its new host is emulated
+//! power                   every VM boots again
 //! ```
 
 mod attach;
@@ -21,6 +22,7 @@ mod migration;
 mod neighbours;
 mod offers;
 mod pace;
+mod power;
 mod probes;
 mod run;
 mod spot_checks;
@@ -43,6 +45,7 @@ use self::{
     neighbours::Neighbours,
     offers::Offers,
     pace::Pace,
+    power::Darkness,
     probes::{Prober, ProberId},
     timers::{Timer, Timers},
 };
@@ -85,6 +88,7 @@ pub(crate) struct Shard {
     spot_checks_owed: f64,
     reassembly: Reassembly,
     cold: ColdProbes,
+    darkness: Darkness,
     /// Frames for VMs that have left, by the shard that they left for.
     transfers: BTreeMap<ShardIx, Transfer>,
     /// The next frame's serial, by the addressee's shard.
@@ -118,6 +122,7 @@ impl Shard {
             spot_checks_owed: 0.0,
             reassembly: Reassembly::default(),
             cold: ColdProbes::default(),
+            darkness: Darkness::default(),
             transfers: BTreeMap::new(),
             serials: vec![0; world.shard_map.shards() as usize],
             carried: vec![0; world.plan.agents() as usize],
@@ -139,6 +144,7 @@ impl Shard {
         self.schedule_offers();
         self.schedule_moves();
         self.schedule_cold_probes();
+        self.schedule_power_cuts();
         self.timers.set(now, Timer::Upkeep);
     }
 
@@ -212,6 +218,9 @@ impl Shard {
                 Timer::Cold(probe) => self.on_cold_timer(probe),
                 Timer::Hold(change) => self.hold_connections(change),
                 Timer::Restart(fault) => self.reattach(fault),
+                Timer::PowerOff(fault) => self.power_off(fault),
+                Timer::PowerOn => self.power_on(),
+                Timer::FirstCall(vm, reach) => self.call_until_answered(vm, reach),
                 Timer::Upkeep => self.upkeep(),
             }
         }
@@ -249,6 +258,7 @@ impl Shard {
             completed: stats.seconds.iter().map(|second| second.completed).sum(),
             retried: stats.retried.count,
             violations: stats.violations.values().map(|findings| findings.count).sum(),
+            unanswered: self.darkness.count(),
             idle: self.now >= self.world.end_at
                 && self.offers.are_over()
                 && self.cold.are_over()
@@ -262,6 +272,7 @@ impl Shard {
         while let Some(&prober) = self.probers.keys().next() {
             self.conclude(prober);
         }
+        self.count_unanswered();
         self.oracle.finish()
     }
 

@@ -110,17 +110,21 @@ impl Shard {
 
     /// The connection that a VM opens as soon as its port is active.
     pub(super) fn offer_first(&mut self, vm: VmIx) {
-        let traffic = &self.offers.traffic;
-        if let Some(call) = traffic.call_by(vm, &mut self.random, self.now, &self.oracle.facts) {
+        if let Some(call) = self.any_call_by(vm) {
             self.start(Offer::Allowed(call, Purpose::Short), self.now);
         }
+    }
+
+    pub(super) fn any_call_by(&mut self, vm: VmIx) -> Option<Call> {
+        self.offers.traffic.call_by(vm, &mut self.random, self.now, &self.oracle.facts)
     }
 
     fn start(&mut self, offer: Offer, due: Time) {
         let (Offer::Allowed(call, _) | Offer::Denied(call) | Offer::Hostile(call, _)) = offer;
         let host = call.caller.vm().and_then(|vm| Some(self.guests.get(vm)?.host));
         let is_down = |host| self.world.plan.is_down_with_zone(host, due.max(0).cast_unsigned());
-        if self.guests.is_moving(call.caller) || host.is_some_and(is_down) {
+        let is_off = host.is_some_and(is_down) || self.is_booting_again(call.caller);
+        if self.guests.is_moving(call.caller) || is_off {
             return;
         }
         self.oracle.offered(due, self.now);

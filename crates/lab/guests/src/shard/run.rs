@@ -12,7 +12,7 @@ const HAS_PARENT: u8 = 8;
 pub(super) struct Run {
     pub host: HostIx,
     pub number: u32,
-    /// A port has only one VM, which boots once, so any number would do.
+    /// A port has only one VM, so this need only change when that boots again.
     life: u32,
     /// Its host and number. `None` for a boot.
     parent: Option<(HostIx, u32)>,
@@ -24,6 +24,12 @@ pub(super) struct Run {
 impl Run {
     pub fn boot(vm: VmIx, host: HostIx) -> Self {
         Self { host, number: 1, life: vm % 0xff_ffff + 1, parent: None, is_reported: false }
+    }
+
+    /// The run after a power cut.
+    pub fn boot_again(self) -> Self {
+        let (number, life) = (self.number.wrapping_add(1).max(1), self.life % 0xff_ffff + 1);
+        Self { number, life, parent: None, is_reported: false, ..self }
     }
 
     /// Its number depends on all the moves before it. So a run that was expected is the one that comes

@@ -39,6 +39,10 @@ pub(super) enum Timer {
     Hold(ChangeIx),
     /// The agents that this fault killed are due back.
     Restart(u32),
+    /// This fault is a power cut.
+    PowerOff(u32),
+    PowerOn,
+    FirstCall(VmIx, crate::Reach),
     Upkeep,
 }
 

@@ -57,6 +57,8 @@ pub struct Stats {
     pub resume_lag: Histogram,
     /// The changes for which a cold probe still met the old config.
     pub stale: BTreeMap<ChangeIx, Stale>,
+    /// For each power cut, how long after its end each VM had its first answer. `Micros::MAX` is never.
+    pub first_answers: BTreeMap<(u32, Reach), Vec<Micros>>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
     /// When and where they occurred.
@@ -65,6 +67,15 @@ pub struct Stats {
     pub causes: BTreeMap<Violation, BTreeSet<u64>>,
     /// What the generator itself did, over the whole run.
     pub work: Work,
+}
+
+/// Whom a VM calls after a power cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    /// A VM of its tenant.
+    Vm,
+    /// An outside server.
+    Outside,
 }
 
 /// Counts of connections, by when they were scheduled.
@@ -311,6 +322,9 @@ impl Stats {
         }
         self.lag.merge(&other.lag);
         self.probes.extend(other.probes);
+        for (key, theirs) in other.first_answers {
+            self.first_answers.entry(key).or_default().extend(theirs);
+        }
         self.resumed.extend(other.resumed);
         self.resume_lag.merge(&other.resume_lag);
         for (change, theirs) in other.stale {

@@ -8,6 +8,10 @@ use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::Launch;
+
+const ON_CONFIG_DISK: [&str; 2] = ["config.log", "restore.state"];
+
 /// What a killed process finds when it starts again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -19,6 +23,8 @@ pub enum Disk {
     Empty,
     /// The copy taken by [`Cluster::copy_disks`](crate::Cluster::copy_disks).
     Old,
+    /// What a machine keeps over a power cut: a store member's files, or an agent's config.
+    Rebooted,
 }
 
 impl Disk {
@@ -31,10 +37,28 @@ impl Disk {
         }
     }
 
+    /// Empties the folders that a real machine has in memory.
+    pub(super) fn lose_memory(self, launch: &Launch) -> io::Result<()> {
+        if self != Self::Rebooted {
+            return Ok(());
+        }
+        launch.runtime_dir.iter().try_for_each(|runtime| clear(runtime))?;
+        let Some(data) = launch.data_dir.as_ref().filter(|_| launch.role.is_agent()) else {
+            return Ok(());
+        };
+        for entry in fs::read_dir(data)? {
+            let entry = entry?;
+            if ON_CONFIG_DISK.iter().all(|name| entry.file_name() != *name) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes `data` such a disk.
     pub(super) fn install(self, data: &Path) -> Result<()> {
         match self {
-            Self::Kept => Ok(()),
+            Self::Kept | Self::Rebooted => Ok(()),
             Self::Empty => Ok(clear(data)?),
             Self::Old => {
                 let old = old_copy(data);

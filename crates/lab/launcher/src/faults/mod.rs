@@ -141,7 +141,7 @@ impl Cluster {
         member.process.lock().signal(conditions.signal());
         match fault {
             Fault::Kill { disk, .. } if on => self.kill(member, &mut conditions, *disk).await?,
-            Fault::Kill { .. } => self.restart(member, &mut conditions).await?,
+            Fault::Kill { disk, .. } => self.restart(member, &mut conditions, *disk).await?,
             Fault::Pause { .. } => count(&mut conditions.pauses, on),
             Fault::Cut { .. } => count(&mut conditions.cuts, on),
             Fault::Delay { ms, .. } if on => conditions.delays.push(*ms),
@@ -167,14 +167,24 @@ impl Cluster {
         self.blocking_on(member, move |_, member| {
             member.process.lock().kill();
             member.launch.runtime_dir.iter().for_each(|runtime| disk.drop_config_log(runtime));
+            disk.lose_memory(&member.launch)?;
             member.launch.data_dir.iter().try_for_each(|data| disk.install(data))
         })
         .await
     }
 
-    async fn restart(&self, member: &Member, conditions: &mut Conditions) -> Result<()> {
+    async fn restart(
+        &self,
+        member: &Member,
+        conditions: &mut Conditions,
+        disk: Disk,
+    ) -> Result<()> {
         count(&mut conditions.kills, false);
         if conditions.kills == 0 && member.pid().is_none() {
+            // A member's rollback guard is written some time after its death.
+            if !member.place.id.role.is_agent() {
+                disk.lose_memory(&member.launch)?;
+            }
             // If it were cut off through its admin socket after starting, it might reach a relay
             // first.
             conditions.told_cut = member.place.id.role.is_agent() && conditions.cuts > 0;

@@ -147,6 +147,11 @@ impl Plan {
         fleet.is_in_lost_zone(agent.checked_sub(fleet.hosts).unwrap_or(agent))
     }
 
+    /// Each power cut, with its index among the faults.
+    pub fn power_cuts(&self) -> impl Iterator<Item = (u32, &Fault)> {
+        (0..).zip(&self.faults).filter(|(_, fault)| fault.is_power_cut())
+    }
+
     /// Whether a host is dead or frozen together with its zone. Its VMs then are too.
     pub fn is_down_with_zone(&self, host: HostIx, at: Micros) -> bool {
         let stops_zone = |fault: &&Fault| {

@@ -226,6 +226,13 @@ pub struct Fault {
     pub label: String,
 }
 
+impl Fault {
+    /// Whether it is the agents' part of a power cut. The control plane's parts begin with it.
+    pub fn is_power_cut(&self) -> bool {
+        self.kind == FaultKind::Kill(Disk::Rebooted) && matches!(self.victims, Victims::Agents(_))
+    }
+}
+
 /// What a fault does.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FaultKind {

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use super::Random;
 use crate::{
     Action, Fault, FaultKind, HostIx, Micros, PREPARE_LEAD, Plan, Surge, Victims, micros,
-    spec::{Event, Outage, Pick, Target},
+    spec::{Disk, Event, Outage, Pick, Target},
 };
 
 pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
@@ -36,6 +36,19 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             }
             Event::Lose { share, .. } => {
                 (FaultKind::Lose(share), Victims::Agents((0..plan.agents()).collect()))
+            }
+            Event::PowerCut { dead_member_s, .. } => {
+                let kind = FaultKind::Kill(Disk::Rebooted);
+                let mut stop = |target, until| {
+                    let (victims, label) = (Victims::Control(target), label.clone());
+                    plan.faults.push(Fault { at, until, kind, victims, label });
+                };
+                stop(Target::StoreAll, until);
+                stop(Target::ControlAll, until);
+                if dead_member_s > 0.0 {
+                    stop(Target::StoreMinority, (until + micros(dead_member_s)).min(plan.end_at));
+                }
+                (kind, Victims::Agents((0..plan.agents()).collect()))
             }
             Event::Surge { factor, overload, .. } => {
                 plan.surges.push(Surge { at, until, factor, overload });

@@ -17,6 +17,8 @@ const MAX_ZIPF: f64 = 20.0;
 const MAX_RULES_PER_TENANT: u32 = 40_000;
 const MAX_ROUTES: u32 = 30_000;
 /// Of the pool's 131,072 addresses. Routers take more of the rest as their VMs need them.
+/// The coordinator waits a minute for the API.
+const MAX_DEAD_MEMBER_S: f64 = 50.0;
 const MAX_PUBLIC_ADDRESSES: f64 = 120_000.0;
 
 fn within<T: Into<f64>>(key: &str, value: T, least: T, most: T) -> Checked {
@@ -94,6 +96,16 @@ impl Spec {
                 within("writes_per_s", writes_per_s, 0.0, 1e6)?;
             }
 
+            Event::PowerCut { for_s, dead_member_s, .. } => {
+                // Every process must have died, and every machine have said so, before the first starts again.
+                within("for_s", for_s, 2.0, MAX_SECONDS)?;
+                let most = if self.fleet.store_replicas > 1 { MAX_DEAD_MEMBER_S } else { 0.0 };
+                within("dead_member_s", dead_member_s, 0.0, most)?;
+                let moves =
+                    |it: &Event| matches!(it, Event::Evacuate { .. } | Event::Bounce { .. });
+                let has_moves = self.churn.vm_moves_per_s > 0.0 || self.events.iter().any(moves);
+                require(!has_moves, "kind", "left out, unless no VM moves")?;
+            }
             Event::Lose { share: lost, .. } => share("share", lost)?,
             Event::Kill(ref outage)
             | Event::Pause(ref outage)

@@ -86,6 +86,12 @@ pub enum Event {
         count: u32,
         over_s: f64,
     },
+    PowerCut {
+        at_s: f64,
+        for_s: f64,
+        #[serde(default)]
+        dead_member_s: f64,
+    },
     Kill(Outage),
     Pause(Outage),
     Cut(Outage),
@@ -163,6 +169,9 @@ pub enum Disk {
     Kept,
     Empty,
     Old,
+    /// What a power cut leaves. Only that event has it.
+    #[serde(skip_deserializing)]
+    Rebooted,
 }
 
 impl Event {
@@ -180,6 +189,7 @@ impl Event {
             | Self::Surge { at_s, .. }
             | Self::Flood { at_s, .. }
             | Self::WriteFlood { at_s, .. }
+            | Self::PowerCut { at_s, .. }
             | Self::Lose { at_s, .. } => at_s,
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
@@ -203,6 +213,7 @@ impl Event {
             | Self::Surge { for_s, .. }
             | Self::Flood { for_s, .. }
             | Self::WriteFlood { for_s, .. }
+            | Self::PowerCut { for_s, .. }
             | Self::Lose { for_s, .. } => for_s,
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
@@ -231,6 +242,8 @@ impl Event {
             Self::Surge { factor, .. } => format!("surge x{factor}"),
             Self::Flood { vms, .. } => format!("flood from {vms} VMs"),
             Self::WriteFlood { projects, .. } => format!("write flood from {projects} projects"),
+            Self::PowerCut { dead_member_s: 0.0, .. } => "power cut".into(),
+            Self::PowerCut { .. } => "power cut, with a dead store member".into(),
             Self::Kill(outage) => format!("kill {}", outage.label()),
             Self::Pause(outage) => format!("pause {}", outage.label()),
             Self::Cut(outage) => format!("cut {}", outage.label()),
@@ -258,7 +271,7 @@ impl Outage {
             Target::ControlAll => "the control plane".into(),
         };
         match self.disk {
-            Disk::Kept => who,
+            Disk::Kept | Disk::Rebooted => who,
             Disk::Empty => who + " (empty disk)",
             Disk::Old => who + " (old disk)",
         }

@@ -64,7 +64,10 @@ impl Event {
             | Self::Cut(outage)
             | Self::Slow(outage)
             | Self::Delay(outage) => Some(("count", &mut outage.count)),
-            Self::Surge { .. } | Self::WriteFlood { .. } | Self::Lose { .. } => None,
+            Self::Surge { .. }
+            | Self::WriteFlood { .. }
+            | Self::PowerCut { .. }
+            | Self::Lose { .. } => None,
         }
     }
 }

@@ -18,11 +18,12 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use meshgate_pki::Peer;
 use meshgate_telemetry::accept_strangers;
+use rustls::{ServerConfig, server::Acceptor};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use self::reading::Reading;
 pub(super) use self::reading::remove_leftovers;
@@ -48,12 +49,11 @@ pub(super) async fn serve(supervisor: &Supervisor) -> Infallible {
     let listener = listen_once_due(supervisor).await;
     supervisor.metrics.interim.set(1);
     let mut tls = Arc::unwrap_or_clone(supervisor.config.credentials.server_config());
-    // So etcd's clients fail in the handshake, and none takes this for a member that serves.
     tls.alpn_protocols = vec![PROTOCOL.into()];
-    let (acceptor, (ask, asked)) = (TlsAcceptor::from(Arc::new(tls)), mpsc::channel(MAX_QUESTIONS));
+    let (tls, (ask, asked)) = (Arc::new(tls), mpsc::channel(MAX_QUESTIONS));
     let members = &supervisor.config.args.members;
     let is_known = |from: IpAddr| members.iter().any(|it| it.address.ip() == from);
-    let attend = |stream| greet(stream, acceptor.clone(), ask.clone());
+    let attend = |stream| greet(stream, tls.clone(), ask.clone());
     tokio::select! {
         never = accept_strangers(listener, is_known, attend) => never,
         never = answer_all(supervisor, asked) => never,
@@ -82,11 +82,16 @@ async fn own_end(supervisor: &Supervisor) -> Option<Pin> {
 
 async fn greet(
     stream: TcpStream,
-    acceptor: TlsAcceptor,
+    tls: Arc<ServerConfig>,
     ask: mpsc::Sender<Asked>,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
-    let mut stream = timeout(ASKER_TIMEOUT, acceptor.accept(stream)).await??;
+    let start =
+        timeout(ASKER_TIMEOUT, LazyConfigAcceptor::new(Acceptor::default(), stream)).await??;
+    // To etcd's clients this must look like a member that is down. They would take an alert for wrong credentials, and end.
+    let is_for_us = start.client_hello().alpn().into_iter().flatten().any(|it| it == PROTOCOL);
+    ensure!(is_for_us, "it wants etcd");
+    let mut stream = timeout(ASKER_TIMEOUT, start.into_stream(tls)).await??;
     let peer = meshgate_pki::peer(stream.get_ref().1.peer_certificates().unwrap_or_default());
     ensure!(matches!(peer, Some(Peer::Control(_) | Peer::Reader(_))), "it may not read the store");
     let converse = async move {
