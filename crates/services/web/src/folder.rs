@@ -9,9 +9,10 @@
 //! ```
 
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind},
-    ops::Range,
+    ops::RangeInclusive,
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
     path::{Path, PathBuf},
 };
@@ -21,9 +22,6 @@ use meshgate_model::ObjectRef;
 use meshgate_schema::{Message, Schema};
 use meshgate_wire::web::ProxyPort;
 use rustix::fs::{FlockOperation, FsWord, fcntl_lock, statfs};
-
-/// Each proxy has one of these as its user and its group. They lie above those that systemd gives to containers.
-const USERS: Range<u32> = 1_900_000_000..2_100_000_000;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
@@ -83,16 +81,26 @@ impl Folder {
     }
 
     /// Makes what is missing, and returns the proxy's user.
-    pub fn prepare(&self) -> io::Result<u32> {
+    pub fn prepare(&self, users: &RangeInclusive<u32>) -> anyhow::Result<u32> {
         DirBuilder::new().recursive(true).mode(0o700).create(self.jail())?;
-        let group = Some(fs::metadata(self.jail())?.gid()).filter(|it| USERS.contains(it));
-        let user = group.unwrap_or_else(|| rand::random_range(USERS));
+        // Its jail's group is its user's number. It keeps that for life, because its processes share their sockets.
+        let group = fs::metadata(self.jail())?.gid();
+        let has_user = users.contains(&group) && group != rustix::process::getegid().as_raw();
+        let user = if has_user { group } else { self.free_user(users)? };
         for folder in [self.jail(), self.jail().join(SECRETS), self.jail().join(CONFIG)] {
             fs::create_dir_all(&folder)?;
             chown(&folder, None, Some(user))?;
             fs::set_permissions(&folder, Permissions::from_mode(0o750))?;
         }
         Ok(user)
+    }
+
+    fn free_user(&self, users: &RangeInclusive<u32>) -> anyhow::Result<u32> {
+        let others = fs::read_dir(self.0.join(".."))?.flatten();
+        let jails = others.filter_map(|it| fs::metadata(Self(it.path()).jail()).ok());
+        let taken = BTreeSet::from_iter(jails.map(|it| it.gid()));
+        let mut all = (rand::random_range(users.clone())..=*users.end()).chain(users.clone());
+        all.find(|it| !taken.contains(it)).context("every one of --proxy-users is taken")
     }
 
     /// Puts a whole file into the jail, for the proxy to read.

@@ -18,7 +18,7 @@ mod sandbox;
 mod secrets;
 mod worker;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use meshgate_pki::Credentials;
 use meshgate_telemetry::{Health, MetricsArgs, registry};
@@ -57,12 +57,24 @@ pub struct Args {
     /// HAProxy 2.6 or later. It must be under /usr, which is all that a proxy sees of the machine
     #[arg(long, value_name = "PATH", default_value = "/usr/sbin/haproxy")]
     pub haproxy: PathBuf,
+    /// Each proxy gets one of these numbers as its user and its group. Nothing else on the machine may have them
+    #[arg(long, value_name = "FIRST-LAST", default_value = "1900000000-2099999999", value_parser = parse_users)]
+    pub proxy_users: RangeInclusive<u32>,
     /// What each proxy may use
     #[command(flatten)]
     pub limits: Limits,
     /// Where metrics are served.
     #[command(flatten)]
     pub metrics: MetricsArgs,
+}
+
+fn parse_users(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
+    let ends = text
+        .split_once('-')
+        .and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
+    let is_fit =
+        |it: &RangeInclusive<u32>| !it.is_empty() && *it.start() >= 1_000 && *it.end() < u32::MAX;
+    ends.filter(is_fit).ok_or("give two numbers from 1000 up, such as 50000-59999")
 }
 
 /// What each proxy may use.
@@ -87,6 +99,7 @@ impl Limits {
 /// What all the proxies' tasks use.
 struct Shared {
     haproxy: PathBuf,
+    users: RangeInclusive<u32>,
     limits: Limits,
     secrets: Secrets,
     metrics: Metrics,
@@ -100,7 +113,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut registry, health) = (registry("web"), Health::default());
     let metrics = Metrics::new(&mut registry);
     args.metrics.serve(registry, health.clone()).await?;
-    let shared = Arc::new(Shared { haproxy, limits: args.limits, secrets, metrics });
+    let shared = Arc::new(Shared {
+        haproxy,
+        users: args.proxy_users,
+        limits: args.limits,
+        secrets,
+        metrics,
+    });
     let mut proxies = Proxies::adopt(folders, shared)?;
     match link::follow(&socket_beside(&args.agent_socket), &mut proxies, &health).await {}
 }

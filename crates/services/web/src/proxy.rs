@@ -1,6 +1,6 @@
 //! One proxy's task: it compares what runs with what should, and reports only what is so.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -41,6 +41,14 @@ pub enum Order {
     /// Nothing yet, to a supervisor that has just started.
     GoOn,
     Serve(Arc<ProxyPort>),
+}
+
+impl Order {
+    fn needs_secrets_of(&self, other: &ProxyPort) -> bool {
+        let Self::Serve(own) = self else { return true };
+        let own = BTreeSet::from_iter(own.proxy.secrets());
+        other.proxy.secrets().all(|it| own.contains(&it))
+    }
 }
 
 pub struct Proxy {
@@ -121,29 +129,46 @@ impl Proxy {
     }
 
     pub async fn run(mut self, mut orders: watch::Receiver<Order>) {
+        let mut last = None;
         while orders.has_changed().is_ok() {
             let wanted = match orders.borrow_and_update().clone() {
                 Order::Serve(wanted) => Some(wanted),
                 Order::GoOn => None,
             };
+            // A new order is tried at once, however the last has gone.
+            if mem::replace(&mut last, wanted.clone()) != wanted {
+                self.edits = Backoff::new();
+            }
             self.look().await;
-            self.mend(wanted.as_deref()).await;
+            self.restart().await;
+            if let Some(wanted) = wanted.filter(|it| self.may_serve(it)) {
+                // A key may take long. That must hold up neither a restart, nor an edit that does without it.
+                let mut later = orders.clone();
+                let fetched = tokio::select! {
+                    biased;
+                    fetched = self.fetch_secrets(&wanted) => fetched,
+                    _ = later.wait_for(|it| !it.needs_secrets_of(&wanted)) => continue,
+                    () = self.crash() => continue,
+                };
+                self.follow(&wanted, fetched).await;
+            }
             self.report();
             let now = Instant::now();
             let pauses = [self.edits.until, self.restarts.until].into_iter().filter(|it| *it > now);
-            let end = async {
-                match &self.current {
-                    Some(current) => current.end().await,
-                    None => pending().await,
-                }
-            };
             tokio::select! {
-                _ = orders.changed() => self.edits = Backoff::new(),
-                () = end => {}
+                _ = orders.changed() => {}
+                () = self.crash() => {}
                 () = sleep_until(pauses.fold(now + ROUND, Instant::min)) => {}
             }
         }
         self.end().await;
+    }
+
+    async fn crash(&self) {
+        match &self.current {
+            Some(current) => current.end().await,
+            None => pending().await,
+        }
     }
 
     /// Finds out how its processes are.
@@ -175,7 +200,8 @@ impl Proxy {
         }
     }
 
-    async fn mend(&mut self, wanted: Option<&ProxyPort>) {
+    /// Brings back what it has served, if that has crashed.
+    async fn restart(&mut self) {
         let last =
             self.served.as_ref().filter(|_| self.current.is_none() && self.restarts.is_over());
         if let Some(last) = last.map(|it| it.config.clone()) {
@@ -185,16 +211,25 @@ impl Proxy {
             }
             self.report();
         }
-        let Some(wanted) = wanted.filter(|_| self.edits.is_over()) else { return };
+    }
+
+    fn may_serve(&self, wanted: &ProxyPort) -> bool {
         let is_crashed =
             self.current.is_none() && self.served.as_ref().is_some_and(|it| it.config == *wanted);
-        if !is_crashed {
-            match self.serve(wanted).await {
-                Ok(()) => self.failure = None,
-                Err(error) => {
-                    self.note_failure(wanted, &error);
-                    self.edits.fail();
-                }
+        self.edits.is_over() && !is_crashed
+    }
+
+    async fn follow(&mut self, wanted: &ProxyPort, fetched: anyhow::Result<()>) {
+        match async {
+            fetched?;
+            self.serve(wanted).await
+        }
+        .await
+        {
+            Ok(()) => self.failure = None,
+            Err(error) => {
+                self.note_failure(wanted, &error);
+                self.edits.fail();
             }
         }
     }
@@ -233,8 +268,7 @@ impl Proxy {
         has_checks: bool,
         namespace: &Namespace,
     ) -> anyhow::Result<()> {
-        let user = self.folder.prepare().context("cannot make its folder")?;
-        self.fetch_secrets(wanted).await?;
+        let user = self.folder.prepare(&self.shared.users).context("cannot make its folder")?;
         let last = self.current.as_ref().zip(self.served.as_ref());
         let states = match last {
             Some((worker, served)) => {
@@ -285,10 +319,11 @@ impl Proxy {
 
     async fn fetch_secrets(&self, wanted: &ProxyPort) -> anyhow::Result<()> {
         let name = |it| format!("{SECRETS}/{}", secrets::name(it));
-        let mut missing = Vec::from_iter(wanted.proxy.secrets());
+        let mut missing = BTreeSet::from_iter(wanted.proxy.secrets());
         missing.retain(|&it| !self.folder.jail().join(name(it)).exists());
-        missing.sort();
-        missing.dedup();
+        if !missing.is_empty() {
+            self.folder.prepare(&self.shared.users).context("cannot make its folder")?;
+        }
         let fetch = |secret| async move {
             let pem = self.shared.secrets.get(self.port, secret).await;
             let pem = pem.with_context(|| format!("cannot get the secret {}", secret.id))?;

@@ -17,8 +17,9 @@ use tokio::time::sleep;
 const PATIENCE: Duration = Duration::from_millis(200);
 const REQUEST_TIME: Duration = Duration::from_secs(10);
 
-/// The pauses before each round of the API servers. A host may hear of a port before they do.
-const ROUND_PAUSES_MS: [u64; 5] = [0, 5, 20, 100, 400];
+/// The pauses before each round of the API servers. A host may hear of a port before they do,
+/// and a failure shows to the tenant as an error, which a server's restart must not cause.
+const ROUND_PAUSES_MS: [u64; 10] = [0, 5, 20, 100, 400, 1_000, 2_000, 2_000, 2_000, 2_000];
 
 pub struct Secrets {
     servers: Vec<(reqwest::Client, String)>,

@@ -30,7 +30,10 @@ use crate::{Shared, config, folder::CONFIG, network::Namespace, sandbox};
 
 /// A process that takes longer to start, or to answer, is taken for frozen.
 const START_TIME: Duration = Duration::from_secs(30);
-const ANSWER_TIME: Duration = Duration::from_secs(10);
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+
+/// Tries are counted, and not only time, so that a pause of the supervisor is not blamed on a proxy.
+const TRIES: usize = 3;
 
 const MAX_ANSWER_BYTES: u64 = 32 << 20;
 const MAX_COMPLAINT_BYTES: u64 = 32 << 10;
@@ -112,6 +115,11 @@ impl Worker {
 
     /// Its answer to one line of commands.
     pub async fn ask(&self, line: &str) -> anyhow::Result<String> {
+        for _ in 1..TRIES {
+            if let Ok(answer) = self.ask_within(line, ANSWER_TIME).await {
+                return Ok(answer);
+            }
+        }
         self.ask_within(line, ANSWER_TIME).await
     }
 

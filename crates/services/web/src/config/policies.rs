@@ -77,7 +77,7 @@ impl Draft<'_> {
             Subject::Cookie => keyed(&["req.cook"]),
             Subject::DnField => keyed(&["ssl_c_s_dn"]),
         };
-        let search = format!("(?s:.*?)(?:{value})");
+        let search = format!("(?s:.*?)(?:{})", without_leading_wildcard(value));
         let bounded = |it: &str| text::word(&format!("(*LIMIT_MATCH={MAX_REGEX_STEPS})\\A{it}"));
         let (method, pattern) = match comparison {
             Comparison::EqualTo if value.is_empty() => ("len", "0".into()),
@@ -104,4 +104,11 @@ impl Draft<'_> {
             ));
         }
     }
+}
+
+/// A search means the same without it. With it, its steps would grow with the square of a value's length.
+fn without_leading_wildcard(pattern: &str) -> String {
+    let (flag, rest) = pattern.split_at(if pattern.starts_with("(?i)") { 4 } else { 0 });
+    let shorter = [".*?", ".*", "(.*?)", "(.*)"].iter().find_map(|it| rest.strip_prefix(it));
+    format!("{flag}{}", shorter.filter(|it| !it.starts_with(['*', '+', '?', '{'])).unwrap_or(rest))
 }

@@ -153,3 +153,25 @@ fn the_processes_that_edits_leave_behind_share_one_limit_of_memory() {
     }
     assert!(sockets.len() > 2 && sockets.last_mut().unwrap().echoes());
 }
+
+#[test]
+fn a_key_that_does_not_come_holds_up_no_restart_and_no_later_edit() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    rig.flags = vec![format!("--metadata-servers={}", silent.local_addr().unwrap())];
+    rig.serve();
+    let identities = vec![SecretRef { id: PORT.uuid(), content: Content::Identity }];
+    rig.pool().tls = Some(Tls { identities, ..Tls::default() });
+    rig.edit();
+    let _request = silent.accept().unwrap();
+    let crashed = rig.pids();
+    rig.signal(Signal::KILL);
+    wait("a restart", || {
+        (rig.pids() != crashed && source_of(&rig.curl(PROXY)) == 11).then_some(())
+    });
+    rig.pool().tls = None;
+    rig.serve();
+    // It would take ten rounds of requests to give up.
+    silent.set_nonblocking(true).unwrap();
+    assert!(silent.incoming().map_while(Result::ok).count() < 9);
+}

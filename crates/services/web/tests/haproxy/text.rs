@@ -124,7 +124,10 @@ fn a_regular_expression_that_would_run_away_refuses_the_request() {
     let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
     rig.frontend().policies =
         vec![policy(rule(Subject::Path, "", Comparison::Regex, "^/(a+)+$|secret"), Action::Reject)];
+    let ordinary = rule(Subject::Path, "", Comparison::Regex, r"(?i)(.*)\.(jpg|png)$");
+    rig.frontend().policies.push(policy(ordinary, Action::Reject));
     rig.serve();
+    assert_eq!(who("/b.JPG", ""), 403);
     let long = "b".repeat(12_000);
     assert_eq!(
         [who("/aaa", ""), who(&format!("/{long}/secret"), ""), who(&format!("/{long}"), "")],
