@@ -16,4 +16,4 @@ all:
     meshgate_hosts:
       hosts:
         host-0: {ansible_host: 10.0.1.1}
-        host-1: {ansible_host: 10.0.1.2}
+        host-1: {ansible_host: 10.0.1.2, meshgate_proxies: 50}

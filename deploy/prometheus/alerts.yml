@@ -168,6 +168,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Guests on {{ $labels.instance }} get no metadata or no DNS. `meshgate status` says why."
+      - alert: MeshgateWebProxyFailing
+        expr: meshgate_web_proxies_failing > 0 or up{job="meshgate-web"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A web load balancer's proxy on {{ $labels.instance }} does not follow its config. Read `journalctl -u meshgate-web`."
       - alert: MeshgatePhysicalDeviceMissing
         expr: meshgate_agent_physical_devices_missing > 0
         for: 1m

@@ -50,6 +50,11 @@ impl Targets {
         let mut groups = self.stores_and_relays.clone();
         for (_, host) in view.hosts() {
             let jobs: &[_] = match host.role {
+                HostRole::Host if host.proxies > 0 => &[
+                    ("meshgate-host", ports::HOST),
+                    ("meshgate-proxy", ports::PROXY),
+                    ("meshgate-web", ports::WEB),
+                ],
                 HostRole::Host => {
                     &[("meshgate-host", ports::HOST), ("meshgate-proxy", ports::PROXY)]
                 }

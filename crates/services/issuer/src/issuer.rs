@@ -19,7 +19,7 @@ use crate::{JoinRequest, Joined, Kind, Role, Settings};
 pub const API_SERVER_FILES: [&str; 3] = ["users.toml", "cluster.json", "ca.pem"];
 
 /// What a host or gateway is told. The control plane's flags may hold secrets.
-const AGENT_SETTINGS: [&str; 9] = [
+const AGENT_SETTINGS: [&str; 10] = [
     "CONTROL",
     "RELAYS",
     "PUBLIC_POOL",
@@ -27,6 +27,7 @@ const AGENT_SETTINGS: [&str; 9] = [
     "TUNNEL_PORT",
     "HOST_FLAGS",
     "PROXY_FLAGS",
+    "WEB_FLAGS",
     "GATEWAY_FLAGS",
     "MESHGATE_DNS_DOMAIN",
 ];

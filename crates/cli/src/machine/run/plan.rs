@@ -21,6 +21,9 @@ const GATEWAY_FILTER: &str = include_str!("../../../../../deploy/gateway.nft");
 /// A gateway's TUN device, which `deploy/gateway.nft` names too.
 const OUTSIDE_DEVICE: &str = "meshgate0";
 
+/// Where the guides have API servers listen for hosts.
+const METADATA_PORT: u16 = 9698;
+
 /// These take lists, to which the operator's flags add. Any other flag of the operator's replaces the one here.
 const LIST_FLAGS: [&str; 4] = ["--members", "--protect", "--relays", "--store"];
 
@@ -188,6 +191,11 @@ impl Draft {
                 self.plan.leaves_children = true;
                 self.path("--agent-socket", proxy_socket);
                 self.folder("--runtime-dir", runtime, 0o700);
+                if let Some(control) = self.setting("CONTROL") {
+                    let addresses = control.split(',').filter_map(|it| it.rsplit('=').next());
+                    let servers = addresses.map(|it| format!("{it}:{METADATA_PORT}"));
+                    self.flags.push(("--metadata-servers", Vec::from_iter(servers).join(",")));
+                }
             }
             Service::Announce => {
                 self.plan.credentials = config.join(Role::Gateway.credentials());

@@ -15,6 +15,9 @@ meshgate_found_flags: []
 # next restart, which the role leaves to you.
 meshgate_settings: {}
 
+# How many proxies of web load balancers a host takes. Set it for a few hosts in each zone. The role never lowers it to 0.
+meshgate_proxies: 0
+
 # The folder with the output of `make package`, on the machine that runs Ansible. If it is empty, the
 # packages come from an apt repository that the machines know.
 meshgate_package_dir: ""

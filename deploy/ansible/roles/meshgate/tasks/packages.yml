@@ -2,7 +2,8 @@
   ansible.builtin.set_fact:
     meshgate_packages: >-
       {{ ['meshgate'] + (['meshgate-control'] if meshgate_is_control else [])
-                      + (['meshgate-agent'] if meshgate_agent_role else []) }}
+                      + (['meshgate-agent'] if meshgate_agent_role else [])
+                      + (['meshgate-web'] if meshgate_takes_proxies else []) }}
 
 - name: Install them from apt
   ansible.builtin.apt:
