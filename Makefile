@@ -53,8 +53,8 @@ guest: bin/guest/initrd ## Build the small Linux that the QEMU tests boot, from 
 bin/guest/initrd: $(wildcard tests/qemu/*)
 	tests/qemu/image $(@D)
 
-demo: programs ## Show a small cluster at work, without root
-	@bin/meshgate demo
+demo: programs ## Show a small cluster at work, without root. As root and with HAProxy, it has a web load balancer too
+	@bin/meshgate demo $$([ "$$(id -u)" = 0 ] && [ -x /usr/sbin/haproxy ] && echo --web)
 
 lint: lint-fmt lint-clippy lint-python ## Check formatting and lints
 

@@ -35,6 +35,9 @@ pub struct Args {
     /// Open one connection to another guest, and print its answers
     #[arg(long, value_name = "IP:PORT")]
     call: Option<SocketAddrV4>,
+    /// Ask for this path by HTTP instead, and print the answer
+    #[arg(long, value_name = "PATH", requires = "call", conflicts_with = "count")]
+    get: Option<String>,
     /// How many lines to send on it, one a second
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: u32,
@@ -83,6 +86,13 @@ async fn act(guest: &Guest, args: &Args) -> Result<bool> {
     };
     let Ok(connection) = timeout(args.timeout, guest.connect(to)).await else { return no_answer() };
     let mut connection = connection?;
+    if let Some(path) = &args.get {
+        let Ok(answer) = timeout(args.timeout, connection.get(path)).await else {
+            return no_answer();
+        };
+        println!("{}", answer?.trim_end());
+        return Ok(true);
+    }
     for nth in 0..args.count {
         sleep(if nth == 0 { Duration::ZERO } else { CALL_INTERVAL }).await;
         let began = Instant::now();

@@ -32,7 +32,11 @@ enum Command {
     /// Stop a cluster that `up` started, and keep its data
     Down(cluster::DownArgs),
     /// Show a small cluster at work, and remove it
-    Demo,
+    Demo {
+        /// Show a web load balancer too (needs root and HAProxy)
+        #[arg(long)]
+        web: bool,
+    },
     /// Run a small VM on a port of such a cluster, without root
     Guest(guest::Args),
     /// Start a cluster, play a workload file against it, and report
@@ -66,7 +70,7 @@ async fn run(command: Command, switch: Option<Arc<Switch>>) -> Result<Exit> {
     Ok(match command {
         Command::Up(args) => cluster::up(args).await?.into(),
         Command::Down(args) => cluster::down(args).await?.into(),
-        Command::Demo => meshgate_demo::play().await?.into(),
+        Command::Demo { web } => meshgate_demo::play(web).await?.into(),
         Command::Guest(args) => guest::run(args).await?.into(),
         Command::Bench(args) => exit_for(meshgate_bench::bench(args, switch).await?),
         Command::Merge(args) => exit_for(meshgate_bench::merge(args).await?),

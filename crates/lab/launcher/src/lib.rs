@@ -21,6 +21,7 @@ mod measure;
 mod process;
 mod scheduling;
 mod setup;
+mod web;
 
 pub use cluster::Cluster;
 pub use faults::{Disk, Fault};
@@ -29,3 +30,4 @@ pub use measure::{ApplyRecord, CommitRecord, CpuTime, WakeUps};
 pub use meshgate_pki::Secret;
 pub use scheduling::{Load, Scheduling};
 pub use setup::{Binaries, Launch, Options, PUBLIC_NETWORK, PUBLIC_POOL, User};
+pub use web::WebSupervisors;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use meshgate_cli::local_cluster::SECRET_FILE;
-use meshgate_launcher::{Cluster, Options, Secret};
+use meshgate_launcher::{Cluster, Options, Secret, WebSupervisors};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::proxies::Proxies;
@@ -43,6 +43,12 @@ pub struct UpArgs {
     /// Let hosts attach VMs by TAP device too, and serve them metadata and DNS (needs root)
     #[arg(long)]
     taps: bool,
+    /// Let hosts run the proxies of web load balancers (needs root and HAProxy)
+    #[arg(long, requires = "taps")]
+    web: bool,
+    /// Get their certificates and keys from this Barbican
+    #[arg(long, value_name = "URL", requires = "web")]
+    barbican_url: Option<String>,
     /// Give the gateways TUN devices NAME0, NAME1, ... as their outside (needs root)
     #[arg(long, value_name = "NAME")]
     outside_tun: Option<String>,
@@ -95,6 +101,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
         api_flags
             .push(format!("--nova-metadata-secret={}", std::path::absolute(secret)?.display()));
     }
+    api_flags.extend(args.barbican_url.map(|url| format!("--barbican-url={url}")));
     let options = Options {
         tls: !args.no_tls,
         taps: args.taps,
@@ -112,15 +119,16 @@ pub async fn up(args: UpArgs) -> Result<()> {
         ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
     };
     tokio::select! {
-        failed = serve(options, &args.dns_forwarders) => failed,
+        failed = serve(options, &args.dns_forwarders, args.web) => failed,
         stopped = stop_signal() => stopped,
     }
 }
 
-async fn serve(options: Options, forwarders: &[SocketAddr]) -> Result<()> {
+async fn serve(options: Options, forwarders: &[SocketAddr], has_web: bool) -> Result<()> {
     let mut exits = signal(SignalKind::child())?;
     let cluster = Cluster::start(options).await?;
     let proxies = Proxies::start(&cluster, forwarders).await?;
+    let _web = if has_web { Some(WebSupervisors::start(&cluster).await?) } else { None };
     let manifest = Manifest::publish(&cluster, proxies.processes()).await?;
     println!("{}\n\nCtrl-C or `meshgate down` stops it.", manifest.welcome(&cluster.options().dir));
     while exits.recv().await.is_some() {

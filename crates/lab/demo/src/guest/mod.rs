@@ -146,6 +146,25 @@ impl Connection {
         let _ = timeout(RETRY, closed).await;
     }
 
+    /// Asks for a path by HTTP, and returns the whole answer.
+    pub async fn get(self, path: &str) -> Result<String> {
+        let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+        self.shared.change(|stack| stack.socket(self.handle).send_slice(request.as_bytes()))?;
+        let mut answer = String::new();
+        let complete = self.shared.until(|stack| {
+            let read = stack.socket(self.handle).recv(|bytes| (bytes.len(), bytes.to_vec()));
+            answer += &String::from_utf8_lossy(read.as_deref().unwrap_or_default());
+            let is_whole = answer.split_once("\r\n\r\n").is_some_and(|(head, body)| {
+                let length = head.lines().find_map(|it| it.strip_prefix("content-length: "));
+                length.and_then(|it| it.parse().ok()) == Some(body.len())
+            });
+            (is_whole || read.is_err()).then_some(())
+        });
+        complete.await;
+        self.close().await;
+        Ok(answer)
+    }
+
     /// Sends a line, and waits for the answer.
     pub async fn greet(&mut self) -> Result<Greeting> {
         self.shared.change(|stack| stack.socket(self.handle).send_slice(b"hello\n"))?;

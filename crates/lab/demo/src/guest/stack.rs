@@ -142,18 +142,30 @@ impl Stack {
     fn answer_callers(&mut self) {
         for &handle in &self.servers {
             let socket = self.sockets.get_mut::<tcp::Socket>(handle);
-            let lines =
-                socket.recv(|bytes| (bytes.len(), bytes.iter().filter(|&&b| b == b'\n').count()));
-            match (lines, socket.remote_endpoint()) {
-                (Ok(lines), Some(caller)) => {
-                    let _ = socket
-                        .send_slice(format!("{caller} {}\n", self.name).repeat(lines).as_bytes());
+            let text =
+                socket.recv(|bytes| (bytes.len(), String::from_utf8_lossy(bytes).into_owned()));
+            match (text, socket.remote_endpoint()) {
+                (Ok(text), Some(caller)) => {
+                    let greeting = format!("{caller} {}\n", self.name);
+                    let answer = match text.starts_with("GET ") {
+                        true => page(&text, &greeting),
+                        false => greeting.repeat(text.matches('\n').count()),
+                    };
+                    let _ = socket.send_slice(answer.as_bytes());
                 }
                 (Err(tcp::RecvError::Finished), _) => socket.close(),
                 _ => {}
             }
         }
     }
+}
+
+/// The answer to an HTTP request, which must have come in one piece. It repeats what a proxy has said of the client.
+fn page(request: &str, greeting: &str) -> String {
+    let is_forwarded = |line: &&str| line.to_ascii_lowercase().starts_with("x-forwarded-");
+    let forwarded = request.lines().filter(is_forwarded).flat_map(|line| [line, "\n"]);
+    let body = String::from_iter([greeting].into_iter().chain(forwarded));
+    format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }
 
 fn new_socket() -> tcp::Socket<'static> {

@@ -1,6 +1,7 @@
 //! `meshgate demo`. Every line that it prints is checked, so it is a test as well.
 
 mod tenant;
+mod web;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
@@ -24,22 +25,23 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 const SILENCE: Duration = Duration::from_millis(500);
 const FIRST_PROBE: Duration = Duration::from_millis(2);
 
-/// Starts a small cluster, shows it at work, and removes it.
-pub async fn play() -> Result<()> {
+/// Starts a small cluster, shows it at work, and removes it. A web load balancer takes root and HAProxy.
+pub async fn play(has_web: bool) -> Result<()> {
     tokio::select! {
-        played = play_through() => played,
+        played = play_through(has_web) => played,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
     }
 }
 
-async fn play_through() -> Result<()> {
+async fn play_through(has_web: bool) -> Result<()> {
     let (dir, loopback, began) = (tempfile::tempdir()?, Loopback::any()?, Instant::now());
     println!("Starting 3 store members, 2 API servers, 2 relays, 2 gateways and 4 hosts...");
     let layout = Layout::plan(&Shape::new(4, 2, 3), &[loopback.machine()], PortRange::default())?;
     let secret = Secret::load_or_create(&dir.path().join("secret"))?;
-    let cluster = Cluster::start(Options::new(layout, dir.path(), secret)?).await?;
+    let options = Options::new(layout, dir.path(), secret)?;
+    let cluster = Cluster::start(Options { taps: has_web, proxies: has_web, ..options }).await?;
     took("13 processes are up, talking mutual TLS", began);
-    if let Err(error) = tell(&cluster).await {
+    if let Err(error) = tell(&cluster, has_web).await {
         return Err(
             error.context(format!("the demo failed (logs in {}/logs)", dir.keep().display()))
         );
@@ -50,7 +52,7 @@ async fn play_through() -> Result<()> {
     Ok(())
 }
 
-async fn tell(cluster: &Cluster) -> Result<()> {
+async fn tell(cluster: &Cluster, has_web: bool) -> Result<()> {
     println!("\n1. Two tenants use the same IP and MAC addresses, on the same hosts");
     let secret = &cluster.options().secret;
     let red = Shop::open(cluster, "red", &User::member(secret)).await?;
@@ -62,12 +64,18 @@ async fn tell(cluster: &Cluster) -> Result<()> {
     }
     let _database = route_and_deny(&red, &blue).await?;
     let (connection, _server) = go_outside(cluster, &red).await?;
-    migrate(cluster, &red.client, connection).await
+    migrate(cluster, &red.client, connection).await?;
+    if has_web {
+        return web::balance(cluster, &blue).await;
+    }
+    println!("\nAs root and with HAProxy, `meshgate demo --web` shows a web load balancer too.");
+    Ok(())
 }
 
 /// A tenant with a web server on host-1, and a client of it on host-0.
 struct Shop<'a> {
     tenant: Tenant<'a>,
+    network: Uuid,
     web_group: Uuid,
     client: Vm,
     web: Vm,
@@ -86,7 +94,7 @@ impl<'a> Shop<'a> {
         let web = VmSpec { name: "web", host: 1, network, group: web_group, address: *WEB.ip() };
         let (client, web) = (boot(&tenant, &client).await?, boot(&tenant, &web).await?);
         web.guest.serve(WEB.port());
-        Ok(Self { tenant, web_group, client, web })
+        Ok(Self { tenant, network, web_group, client, web })
     }
 }
 

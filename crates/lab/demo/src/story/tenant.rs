@@ -1,14 +1,17 @@
 //! What a tenant asks of the API, and Nova on its behalf.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use meshgate_client::{Client, Port, Request};
 use meshgate_launcher::{Cluster, Role, User};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::Guest;
+
+const POLL: Duration = Duration::from_millis(5);
 
 pub(super) struct Tenant<'a> {
     cluster: &'a Cluster,
@@ -52,6 +55,31 @@ impl<'a> Tenant<'a> {
             "protocol": "tcp", "port_range_min": port, "port_range_max": port,
         });
         create(&self.api, "security_group_rule", rule).await
+    }
+
+    /// Lets anybody call a TCP port of a group's members.
+    pub async fn open(&self, group: Uuid, port: u16) -> Result<Uuid> {
+        let rule = json!({
+            "security_group_id": group, "direction": "ingress",
+            "protocol": "tcp", "port_range_min": port, "port_range_max": port,
+        });
+        create(&self.api, "security_group_rule", rule).await
+    }
+
+    /// Makes a load balancer with all its parts, and returns once it serves.
+    pub async fn balancer(&self, tree: Value) -> Result<()> {
+        let path = "/load-balancer/v2/lbaas/loadbalancers";
+        let mut reply = self.api.call(Request::post(path, &json!({"loadbalancer": tree}))).await?;
+        loop {
+            let balancer: Value = reply.field("loadbalancer")?;
+            match balancer["provisioning_status"].as_str() {
+                Some("ACTIVE") => return Ok(()),
+                Some("ERROR") => bail!("the load balancer has failed: {balancer}"),
+                _ => tokio::time::sleep(POLL).await,
+            }
+            let id = balancer["id"].as_str().unwrap_or_default();
+            reply = self.api.call(Request::get(format!("{path}/{id}"))).await?;
+        }
     }
 
     /// Joins the router to the public network, with source NAT.
