@@ -19,6 +19,7 @@ import types
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "rig"))
 import rig  # noqa: E402
 
+import webs  # noqa: E402
 from cloud import CALLER, PASSWORD, PROJECTS, SERVER, WORK  # noqa: E402,F401
 from guests import Guest, Guests  # noqa: E402
 from linux import Incomplete, inside, now, open_socket, sh, spawn, wait_for  # noqa: E402,F401
@@ -57,7 +58,11 @@ class Lab:
         self.cloud = cloud = Cloud(rig.PROJECT, rig.LOGS, rig.Recorder(), hosts=hosts, gateways=gateways, stores=1, **layout)
         for host in cloud.hosts:
             cloud.nodes[host].flags = f"--proxy-socket {cloud.nodes[host].home}/proxy"
+        has_web = "--barbican-url" in cloud.flags.get("api", "")  # every host then takes proxies
+        if has_web:
+            webs.give_flags(cloud, [])
         cloud.build()
+        self.web = has_web and webs.Supervisors(cloud, cloud.hosts)
         for host in cloud.hosts:
             node = cloud.nodes[host]
             line = f"nsenter --net=/run/netns/{host} {node.bin}/meshgate proxy --agent-socket {node.home}/proxy --credentials {node.home}/keys/credentials"
