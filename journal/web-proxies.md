@@ -1,0 +1,60 @@
+# Running HAProxy for tenants
+
+A web load balancer needs a process that reads strangers' bytes with a tenant's keys and a tenant's text, on a host that other tenants share.
+An edit must take effect in 250 ms, and neither an edit nor a restart of ours may break a connection.
+[The operator's page](../docs/operating/web-proxies.md) has the resulting rules and the figures.
+
+## How a host learns its config
+
+| option | against it |
+|---|---|
+| The supervisor asks every API server, and agents know nothing. Its messages were drafted, and no more. | It is a second way to distribute config, with its own order of versions. A host with a relay and no API server would fall behind. |
+| The agent waits for the supervisor before it confirms a batch. | One slow key would hold up every tenant of that host. |
+| **The config is in the port, the agent hands it on, and each proxy reports its own version among the host's devices.** | A reload is confirmed apart from the batch, so `meshgate wait` does not cover it. `ACTIVE` does. |
+
+## An edit
+
+These were weighed on paper, and the last was built.
+
+| option | against it |
+|---|---|
+| HAProxy's master process | In 2.6 a reload gives no result, and the master is a second process for each proxy. |
+| Its runtime commands for members, and a reload for the rest | Two ways to the same state, of which the first can stop halfway. |
+| **A new process takes the listening sockets from the last. The supervisor retires that one only when the new one answers.** | Each edit costs a start, and long connections keep old processes alive. So they share one limit of memory. |
+
+- **Idle connections.** By default the old process closes them at once, and a client that has just sent a request loses it. Without `idle-close-on-response`, both keep-alive clients of the crate's test
+  lost one. With it, each idle connection gets one more answer by the old config. We chose that, and say so.
+- **Failing members.** A new process takes every member for healthy until its first check. HAProxy's state file mends that, but also brings back ports and weights. So the file names only the failing members that the edit has left alone.
+- **The first check.** HAProxy makes it as it starts, and one failure puts a member out. But the device must not exist until HAProxy listens, or the balancer's own monitor fails the proxy for a second.
+  So a new proxy starts without monitors, and gets them by a reload a second later.
+
+## Persistence without a table
+
+Octavia keeps a table in one HAProxy, and copies it to a standby. Here three proxies serve at once and cannot reach each other. `SOURCE_IP` is a consistent hash over numbers that follow from the members' ids.
+`HTTP_COOKIE` names the member. `APP_COOKIE` puts the member's name before the application's value, and takes it off on the way back. The price is that a script in the browser sees that prefix.
+
+## A tenant's text
+
+HAProxy reads a line as words, a fetch's arguments again with quotes, and a URL as a format. Rather than quote for each, every byte but letters, digits and four signs is written as `\xNN`, and a name that is no HTTP token matches nothing.
+
+A regular expression is different, because it is meant as a program. HAProxy gives PCRE2 its default limit, and takes "gave up" for "no match". So a path made for the purpose gets round a policy that rejects: without the second expression below, the crate's test does.
+Each expression is now anchored behind a lazy wildcard, so that one limit of 50,000 steps covers the whole search. Its negation is tried too, and if neither matches the request gets 400. CPU time for one path of 15,000 bytes, in single runs:
+
+| expression | as written | anchored and limited |
+|---|---|---|
+| `^/(a+)+$` | 23 ms | 1 ms |
+| `.*a.*a.*[bc]` | 23 ms | under 1 ms |
+| `[a-z]+[0-9]` | under 1 ms | 53 ms |
+| `a*?a*?[bc]` | under 1 ms | 94 ms |
+
+**A wrong guess** was that the limit would only help. Anchoring turns off PCRE2's own shortcuts, as the last two rows show. Worse, the everyday `(.*)\.(jpg|png)$` gave up on a path of 600 bytes.
+A leading wildcard is now dropped. An engine that never backtracks would end all this, but stock HAProxy has none. For a header that comes several times, only a request whose every value gives up is refused.
+
+## The jail
+
+HAProxy can drop its privileges by itself, but only after it has parsed certificates and expressions as root. So a thread of the supervisor enters the namespaces and the root folder, and starts it as its own user.
+The supervisor binds the command socket and passes it in, so a proxy can write to no folder, and cannot leave a link for the supervisor to follow.
+No file keeps a namespace or a process number. A new supervisor finds processes by their root folder, and a namespace ends with its last process.
+
+Control groups would also count socket buffers, and share CPU by proxy rather than by process. They were left out, because the development machine's version 2 hierarchy had no controllers, so none of it could have been run.
+The limits are resource limits, a set of cores, and the supervisor's own sum of each proxy's memory.
