@@ -169,7 +169,7 @@ groups:
         annotations:
           summary: "Guests on {{ $labels.instance }} get no metadata or no DNS. `meshgate status` says why."
       - alert: MeshgateWebProxyFailing
-        expr: meshgate_web_proxies_failing > 0 or up{job="meshgate-web"} == 0
+        expr: meshgate_agent_web_proxies_failing > 0 or up{job="meshgate-web"} == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -8,7 +8,6 @@ use meshgate_telemetry::prometheus_client::{
 #[derive(Clone, Default)]
 pub struct Metrics {
     pub proxies: Gauge,
-    pub failing: Gauge,
     pub starts: Counter,
     pub crashes: Counter,
     pub evictions: Counter,
@@ -19,7 +18,6 @@ impl Metrics {
         let metrics = Self::default();
         let it = metrics.clone();
         registry.register("proxies", "Proxies that are placed on this host", it.proxies);
-        registry.register("proxies_failing", "Those that cannot serve their config", it.failing);
         registry.register("starts", "Processes of HAProxy started, as at each edit", it.starts);
         registry.register("crashes", "Those that ended or froze while they served", it.crashes);
         let help = "Processes from before an edit that were ended for lack of memory";

@@ -68,9 +68,7 @@ impl Proxies {
 
     pub fn reports(&mut self) -> Reports {
         let all = Vec::from_iter(self.news.borrow_and_update().values().cloned());
-        let failing = all.iter().filter(|it| it.failure.is_some()).count();
         self.shared.metrics.proxies.set(self.tasks.len() as i64);
-        self.shared.metrics.failing.set(failing as i64);
         Reports { all }
     }
 

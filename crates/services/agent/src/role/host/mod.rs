@@ -464,6 +464,11 @@ impl Inspect for HostShell {
             self.host.ports_without_run().count() as u64,
         );
         counters.gauge(
+            "web_proxies_failing",
+            "Proxies of web load balancers here that cannot serve their config",
+            self.vms.proxy.as_ref().map_or(0, |it| it.web.count_failing()),
+        );
+        counters.gauge(
             "proxy_failing",
             "1 if this host's proxy is down, or reaches no API server or no DNS forwarder",
             (self.proxy_trouble(now) != ProxyTrouble::default()).into(),

@@ -89,6 +89,11 @@ impl Web {
         }
     }
 
+    pub fn count_failing(&self) -> u64 {
+        self.reports.iter().flat_map(|it| it.iter()).filter(|it| it.failure.is_some()).count()
+            as u64
+    }
+
     fn set_reports(&mut self, reports: Option<Arc<[ProxyReport]>>) {
         self.has_new_reports |= self.reports != reports;
         self.reports = reports;
