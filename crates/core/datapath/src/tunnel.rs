@@ -87,6 +87,9 @@ pub fn accept(
         Err(Refusal::Unproved) => Ok(Taken::Held(Opened { is_retry: true, ..*opened })),
         Err(Refusal::Replayed) => Err(DropReason::Replayed),
     };
+    if echo.is_none() && matches!(verdict, Ok(Taken::Packet(_))) {
+        echo = endpoint.exchange_offers(header, *came, now).map(Into::into);
+    }
     for owed in owed.iter().chain(&echo) {
         let keys = if owed.header.tenant == TenantId::FLEET { &TenantKeys::FLEET } else { keys };
         let to = Recipient { id: header.sender, is_gateway: sealed.key().is_outside };

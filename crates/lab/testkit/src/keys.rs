@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use meshgate_model::{HostId, Id, Keyring, Object, Secret, TenantId};
 use meshgate_wire::tunnel::{
-    Dealer, HEADER_BYTES, Handshake, Header, Kind, PairKeys, Peers, Sealed, TenantKeys,
-    for_gateways,
+    Dealer, Endpoint, HEADER_BYTES, Handshake, Header, Kind, Marks, PairKeys, Peers, Recipient,
+    Sealed, Sealer, TenantKeys, for_gateways,
 };
 
 static DEALER: LazyLock<Dealer> = LazyLock::new(|| Dealer::new(keyring(TenantId::FLEET)));
@@ -41,6 +41,18 @@ fn keys_of(agent: HostId, tenant: TenantId) -> (PairKeys, TenantKeys) {
 /// The datagram with this very header. It `is_outside` if either end is a gateway.
 pub fn seal(header: &Header, receiver: HostId, is_outside: bool, payload: &[u8]) -> Vec<u8> {
     seal_with_salt(header, receiver, (is_outside, 0), payload)
+}
+
+/// What a worker is given to seal one packet for a host, which may have offered to read shared datagrams.
+pub fn sealer(header: &Header, receiver: HostId, has_offered: bool) -> Sealer {
+    let (mut endpoint, now) = (Endpoint::new(Peers::in_memory(1, 0), 1, 0), Default::default());
+    let tenant;
+    (endpoint.keys, tenant) = keys_of(header.sender, header.tenant);
+    let marks = if has_offered { Marks::Offer } else { Marks::None };
+    let timestamp = Header { kind: Kind::Timestamp, marks, sender: receiver, ..Header::default() };
+    endpoint.exchange_offers(&timestamp, now, now);
+    let to = Recipient { id: receiver, is_gateway: false };
+    endpoint.sealer(to, &tenant, (header, &[], 1), now).unwrap()
 }
 
 /// The sequence of a sender's packet with this number, if that is sent at `now`. A receiver drops a packet whose

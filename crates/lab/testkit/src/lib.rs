@@ -40,7 +40,7 @@ pub use config::{agent_record, entries, snapshot};
 pub use doors::Doors;
 pub use files::{GatewayFiles, HostFiles};
 pub use keys::{
-    answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal, sequence_at,
+    answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal, sealer, sequence_at,
 };
 pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};

@@ -73,12 +73,6 @@ pub struct Args {
     #[arg(long, value_name = "MBIT_S")]
     pub link_mbit_s: Option<NonZeroU32>,
 
-    /// Send small packets that are ready for one peer together in one datagram. Every agent must be of release 0.5.0 or later
-    // It raises the rate of small packets between two busy hosts. It is off because an agent of 0.4.0 drops such a datagram:
-    // turn it on once none is left, and off before any is rolled back. See journal/shared-datagrams.md.
-    #[arg(long)]
-    pub share_datagrams: bool,
-
     /// How many threads forward packets; each VM's have one of them. It may change at any restart
     /// [default: one for each core that it has at its start and still has, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]

@@ -14,6 +14,7 @@ pub struct Sealer {
     /// Of the next packet.
     header: [u8; TAG_AT],
     left: usize,
+    may_share: bool,
 }
 
 impl Endpoint {
@@ -29,7 +30,7 @@ impl Endpoint {
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?.clone();
         let salt = self.peers.number(to.id, &mut header, count.max(1) as u64, now);
         let header = header.to_bytes(&key, salt);
-        Ok(Sealer { key, header, left: count })
+        Ok(Sealer { key, header, left: count, may_share: self.offers.holds(to.id, now) })
     }
 }
 
@@ -37,6 +38,12 @@ impl Sealer {
     /// That of all its packets.
     pub fn path(&self) -> u8 {
         path_of(&self.header)
+    }
+
+    /// Whether its receiver reads [shared datagrams](super::SharedDatagram).
+    #[inline]
+    pub fn may_share(&self) -> bool {
+        self.may_share
     }
 
     /// Appends the next datagram to `out`, with the payload that `write` appends. Past its count it does nothing.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use meshgate_model::HostId;
 
 use super::{
-    BadTunnel, Header, Kind, PairKeys, Peers, Sealed, TenantKeys, dealer::derive, paths::path_for,
-    seal_with,
+    BadTunnel, Header, Kind, Marks, PairKeys, Peers, Sealed, TenantKeys, dealer::derive,
+    offers::Offers, paths::path_for, seal_with,
 };
 
 /// Seals and opens packets. Every packet that it seals gets a nonce of its own.
@@ -18,6 +18,8 @@ pub struct Endpoint {
     pub keys: PairKeys,
     /// Whether its agent can send from the port of every [path](Header::path).
     pub has_paths: bool,
+    /// Who reads shared datagrams.
+    pub(super) offers: Offers,
     /// The last datagram that it sealed.
     datagram: Vec<u8>,
 }
@@ -48,6 +50,7 @@ impl Endpoint {
             peers: peers.with_seed(seed),
             keys: PairKeys::new(cached_keys),
             has_paths: false,
+            offers: Offers::default(),
             datagram: Vec::new(),
         }
     }
@@ -74,6 +77,29 @@ impl Endpoint {
             }
         });
         Ok(Outgoing { datagram: &self.datagram, clear })
+    }
+
+    /// Notes a packet that has been accepted, and that reached this machine at `came`. Returns the offer of
+    /// shared datagrams that its sender is owed, if any.
+    #[inline]
+    pub fn exchange_offers(
+        &mut self,
+        header: &Header,
+        came: Duration,
+        now: Duration,
+    ) -> Option<Header> {
+        if header.marks == Marks::Offer {
+            self.offers.hear(header.sender, came);
+        }
+        let is_due =
+            header.kind == Kind::Data && self.offers.is_due(header.sender, header.sequence, now);
+        is_due.then(|| Header {
+            kind: Kind::Timestamp,
+            marks: Marks::Offer,
+            tenant: header.tenant,
+            timestamps: self.peers.answer(header, came, now),
+            ..Header::default()
+        })
     }
 
     #[inline]

@@ -20,6 +20,8 @@ pub enum Marks {
     Notice(Notice),
     /// On a timestamp: the tunnel has filled its sender's link, so send fewer new connections there.
     LinkFull,
+    /// On a timestamp: its sender reads shared datagrams.
+    Offer,
 }
 
 /// What the receiver of a packet between two ports cannot see in it.
@@ -111,6 +113,7 @@ impl Marks {
         match self {
             Self::None => 0,
             Self::LinkFull => 1,
+            Self::Offer => 2,
             Self::BetweenHosts(it) => it as u8,
             Self::ToGateway(it) => it as u8,
             Self::FromGateway(it) => it as u8,
@@ -139,7 +142,7 @@ impl Marks {
             }
             Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
             Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
-            Kind::Timestamp => among(&[Self::LinkFull]),
+            Kind::Timestamp => among(&[Self::LinkFull, Self::Offer]),
             Kind::State | Kind::Resync | Kind::Handshake | Kind::Replicated => None,
         };
         marks.unwrap_or_default()
@@ -171,6 +174,7 @@ mod tests {
             ),
             (Kind::Probe, port, port, "1 Probe(Gateway) 4 Probe(Host)"),
             (Kind::ProbeReply, outside, outside, "2 Notice(Withdrawn) 4 Notice(Starved)"),
+            (Kind::Timestamp, outside, outside, "1 LinkFull 2 Offer"),
             (Kind::State, port, port, ""),
         ] {
             let read = (0..8).map(|bits| (bits, Marks::from_bits(bits, kind, source, destination)));

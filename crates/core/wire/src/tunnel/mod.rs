@@ -26,7 +26,7 @@
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
 //! | `paths` | which source port a packet leaves from |
-//! | `shared` | several packets in one datagram |
+//! | `shared`, `offers` | several packets in one datagram, and who may be sent one |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `escrow` | seals the keyrings that agents hand back after a restore |
@@ -49,6 +49,7 @@ mod keys;
 mod marks;
 mod names;
 mod objection;
+mod offers;
 mod paths;
 mod peers;
 mod sequence;

@@ -27,10 +27,10 @@ pub struct SharedDatagram {
 }
 
 impl SharedDatagram {
-    /// Whether another packet can follow this one.
+    /// Whether another packet can follow one of this length.
     #[inline]
-    pub fn can_lead(packet: &[u8]) -> bool {
-        length_byte(packet.len()).is_some()
+    pub fn can_lead(length: usize) -> bool {
+        length_byte(length).is_some()
     }
 
     /// Whether the receiver's kernel gives this packet to the same worker as those that are here. A flow stays in order only then.

@@ -117,9 +117,9 @@ impl Outbound {
     }
 
     #[inline]
-    fn seal(&mut self, to: SocketAddr, mut sealer: Sealer, frame: &[u8]) {
+    fn seal(&mut self, to: SocketAddr, sealer: Sealer, frame: &[u8]) {
         let socket = self.path(sealer.path());
-        socket.push_with(to, |out| sealer.seal(out, |out| out.extend_from_slice(frame)));
+        socket.seal(to, sealer, frame);
         self.is_full |= socket.is_half_full();
     }
 
@@ -198,7 +198,7 @@ impl Outbound {
         match exit {
             Exit::Tunnel(to, mut sealer) => {
                 self.seal_waiting();
-                let outbox = self.path(sealer.path()).outbox();
+                let outbox = self.path(sealer.path()).outbox_for(to);
                 for (index, data) in data.enumerate() {
                     let write = |out: &mut _| burst.write_segment(index, data, out);
                     outbox.push_with(to, |out| sealer.seal(out, write));

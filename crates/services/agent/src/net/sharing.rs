@@ -1,4 +1,4 @@
-//! With `--share-datagrams`, puts the small packets that one socket has for one port of a peer into one datagram.
+//! Puts the small packets that one socket has for one port of a peer into one datagram.
 //!
 //! Nothing waits for company: all is sent whenever the socket is flushed, and that is as often as without it.
 
@@ -44,7 +44,7 @@ impl Sharing {
             self.open -= 1;
             open.swap(at, self.open);
         }
-        if !SharedDatagram::can_lead(packet) {
+        if !SharedDatagram::can_lead(packet.len()) {
             return outbox.push(to, &[packet]);
         }
         if self.open == MAX_OPEN {
@@ -60,18 +60,23 @@ impl Sharing {
         self.packets += 1;
     }
 
+    #[inline]
+    pub fn has_any_for(&self, to: SocketAddr) -> bool {
+        self.datagrams[..self.open].iter().any(|it| it.0 == to)
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.packets >= HALF_FULL_PACKETS
     }
 
-    /// Call it before the `outbox` is flushed, or is given anything else.
+    /// Call it before the `outbox` is flushed.
     #[inline]
     pub fn close(&mut self, outbox: &mut Outbox) {
         self.empty_into(outbox);
         self.packets = 0;
     }
 
-    fn empty_into(&mut self, outbox: &mut Outbox) {
+    pub fn empty_into(&mut self, outbox: &mut Outbox) {
         for (to, datagram) in &mut self.datagrams[..std::mem::take(&mut self.open)] {
             datagram.take(|datagram| outbox.push(*to, &[datagram]));
         }

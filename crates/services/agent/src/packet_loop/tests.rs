@@ -8,6 +8,7 @@ use meshgate_datapath::{
     overload::{Authenticated, Clue, Load, Way},
 };
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use meshgate_wire::tunnel::Header;
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     digest::Digests,
@@ -99,7 +100,7 @@ impl ControlSide for Turns {
 
 fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
     let flags = "agent --role host --name a --dir d --runtime-dir r --credentials c \
-        --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0 --share-datagrams";
+        --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0";
     let (args, poll) = (Args::parse_from(flags.split_whitespace()), Poll::new().unwrap());
     // A pipe without a reader signals an error once, as such a TAP does.
     let (reader, writer) = io::pipe().unwrap();
@@ -169,14 +170,25 @@ fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_w
     let (_, _, worker) = start();
     worker.lock().role.patience = Duration::MAX;
     let (mut access, mut intake) = (Access::new(&worker, None), Intake::new(1));
-    let packets = [150, 140, 900].map(|length| [vec![0xc4], vec![0; length]].concat());
+    // The last comes when the receiver's offer has lapsed.
+    let frames = [(62, true), (52, true), (812, true), (60, true), (60, false)];
+    let header = Header { sender: HostId(1), tenant: TenantId(7), ..Header::default() };
+    let sealer = |has_offered| meshgate_testkit::sealer(&header, HostId(2), has_offered);
+    let packets = frames.map(|(length, _)| {
+        let mut packet = Vec::new();
+        sealer(false).seal(&mut packet, |out| out.extend(vec![length as u8; length]));
+        packet
+    });
     let socket = access.outbound().socket(Source::Tunnel).try_clone().unwrap();
-    packets.iter().for_each(|it| access.outbound().send(socket.local_addr().unwrap(), it));
+    for (length, has_offered) in frames {
+        let (to, frame) = (socket.local_addr().unwrap(), vec![length as u8; length]);
+        access.outbound().send_unsealed(to, sealer(has_offered), &frame);
+    }
     access.outbound().flush();
 
     socket.set_nonblocking(false).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert_eq!(socket.peek(&mut [0; 2_000]).unwrap(), packets.concat().len());
+    assert!(socket.peek(&mut [0; 2_000]).unwrap() >= packets[..3].concat().len());
     intake.read(Source::Tunnel, 10, &mut access);
     let (count, ()) = intake.end_turn(&mut access, |_| ());
     // A turn that has lost its core leaves packets in the queue.
@@ -184,5 +196,5 @@ fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_w
         intake.end_turn(&mut access, |_| ());
     }
     let received = access.with(|it, _| it.role.received.clone());
-    assert_eq!((count, received), (3, packets.concat()));
+    assert_eq!((count, received), (5, packets.concat()));
 }
