@@ -154,10 +154,13 @@ async fn plan(client: &Client, args: &Args) -> Result<Plan> {
     let (mut moves, mut turns) = (Vec::new(), targets.iter().cycle());
     for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
+        if ports.iter().any(|it| it.is_proxy()) {
+            eprintln!("{0} keeps its proxies until `meshgate proxies 0 {0}`.", source.name);
+        }
         moves.extend(
             ports
                 .into_iter()
-                .filter(|it| !it.is_subport() && !it.is_hardware())
+                .filter(|it| !it.is_subport() && !it.is_hardware() && !it.is_proxy())
                 .zip(&mut turns)
                 .map(|(port, target)| Move {
                     port: port.id,

@@ -43,6 +43,8 @@ pub fn authorize(
     let resource = owner.resource(id).ok_or(Refusal::Hidden)?;
     if caller.is_admin() {
         return Ok(());
+    } else if resource.common().is_some_and(|it| it.is_balancers) {
+        return Err(Refusal::Hidden);
     }
     let (has_tenant, has_it) =
         (owner.head().project == caller.project, owner.project_of(id) == caller.project);

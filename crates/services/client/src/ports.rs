@@ -60,6 +60,11 @@ impl Port {
         self.device_owner == "trunk:subport"
     }
 
+    /// Whether it is a load balancer's proxy, which never moves.
+    pub fn is_proxy(&self) -> bool {
+        self.device_owner == "Octavia:proxy"
+    }
+
     /// Its first address.
     pub fn address(&self) -> Option<IpAddr> {
         self.fixed_ips.first().map(|fixed| fixed.ip_address)

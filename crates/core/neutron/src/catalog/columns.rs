@@ -7,7 +7,7 @@ use meshgate_model::{Id, Mac, ObjectRef};
 use super::{Key, place_of};
 use crate::{
     Resource, Tenant,
-    resources::ports::service_port,
+    resources::{lbaas, ports::service_port},
     state::{self, Kind, Port, PortForwarding, Router, Stored, implied},
 };
 
@@ -134,6 +134,9 @@ pub(super) fn values(
         Resource::Network(it) => give(Column::IsUp, &[it.object.up.into()]),
         Resource::Router(it) => give(Column::IsUp, &[it.object.up.into()]),
         Resource::Subnet(it) => give(Column::Address, &shown(it.object.cidr)),
+        Resource::Balancer(it) if let Some(vip) = lbaas::public::address_of(tenant, it) => {
+            name(vip.subnet, give)
+        }
         Resource::FloatingIp(it) => {
             give(Column::Address, &shown(it.public.address));
             [it.public.network, it.public.subnet].into_iter().for_each(|it| name(it, give));

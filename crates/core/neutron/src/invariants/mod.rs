@@ -52,6 +52,7 @@ impl Edit<'_> {
         let old = old.map(Entry::resource);
         ports::follow(self, id, old)?;
         lbaas::ports::follow(self, id, old)?;
+        lbaas::check_subnet(self, id, old)?;
         former_subnets::follow(self, id, old);
         servers::follow(self, id, old);
         former_servers::follow(self, id, old);

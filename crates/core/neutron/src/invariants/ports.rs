@@ -6,7 +6,7 @@ use crate::{
     Edit, Error, Resource,
     http::Result,
     resources::{
-        logs,
+        lbaas, logs,
         ports::{hardware, loans, subports},
         provider::require_on_host,
     },
@@ -24,6 +24,7 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Res
         return Ok(());
     };
     let has_become = |test: fn(&Port) -> bool| test(new) && !old.is_some_and(test);
+    lbaas::check_port(edit, id, old, new)?;
     if has_become(is_limited_interface) {
         return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
     }

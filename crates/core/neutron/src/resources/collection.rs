@@ -10,7 +10,7 @@ use super::action::Action;
 use crate::{
     Caller, Cloud, Edit, Error, Guard, Tenant, directory,
     http::{Field, Fields, Result, excerpt},
-    state::{Common, Kind, Port, implied},
+    state::{Common, Kind, implied},
 };
 
 /// Attributes that every resource shows.
@@ -163,9 +163,6 @@ impl Collection {
             return Err(
                 field.invalid("The port is another project's, a router's or a floating IP's")
             );
-        }
-        if tenant.get(id).is_some_and(|it: &Port| it.object.proxy().is_some()) {
-            return Err(super::lbaas::proxies::owned_by_balancer(tenant, id));
         }
         Ok(id)
     }

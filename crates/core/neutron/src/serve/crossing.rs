@@ -15,7 +15,7 @@ use crate::{
     access::{Operation, authorize},
     directory,
     http::{Fields, Method},
-    resources::{Collection, groups::GROUPS, rbac},
+    resources::{Collection, groups::GROUPS, public, rbac},
     state::{Access, Key, Kind},
 };
 
@@ -76,7 +76,9 @@ impl Request {
     /// Sends a member's write to the tenant that it names, if the member has business there or the write
     /// `was_answered` there. A stranger's stays in its own tenant to be refused, and costs the other nothing.
     pub fn route_in(&mut self, cloud: &dyn Cloud, was_answered: impl Fn(TenantId) -> bool) {
-        let Some(ObjectRef { tenant, id }) = self.named_holder() else { return };
+        self.stays_home = self.asks_for_public_vip(cloud).is_some();
+        let holder = self.named_holder().filter(|_| !self.stays_home);
+        let Some(ObjectRef { tenant, id }) = holder else { return };
         let may_write = |holder: Tenant| match (&self.route, network_of(&holder, id)) {
             (Route::Collection(..), Some(network)) => {
                 holder.grants(network, Access::Shared, &self.caller.project)
@@ -87,6 +89,16 @@ impl Request {
         let goes = was_answered(tenant)
             || !was_answered(own) && cloud.tenant(tenant).is_some_and(may_write);
         self.holder = goes.then_some(tenant);
+    }
+
+    /// Such a VIP is a floating IP, and so belongs in the tenant of its members.
+    fn asks_for_public_vip(&self, cloud: &dyn Cloud) -> Option<()> {
+        let Route::Collection(of @ Collection { kind: Kind::Balancer, .. }, None) = self.route
+        else {
+            return None;
+        };
+        let ObjectRef { tenant, id } = self.locate(parent(of, *self.resources().first()?)?)?;
+        public::is_external(&cloud.tenant(tenant)?, id).then_some(())
     }
 
     /// The projects whose groups this write may copy, and that are not ready for that.

@@ -46,6 +46,8 @@ pub struct Request {
     pub(super) if_match: Option<Vec<u64>>,
     /// The other tenant that [`route_in`](Self::route_in) has sent a member's write to.
     pub(super) holder: Option<TenantId>,
+    /// That has found that it stays in its own project's tenant, although it names another's network.
+    pub(super) stays_home: bool,
     /// What [`resolve`](Self::resolve) has found.
     pub(super) located: Vec<(uuid::Uuid, meshgate_model::ObjectRef)>,
 }
@@ -78,13 +80,33 @@ impl Request {
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
-        Ok(Self { caller, method, route, query, body, if_match, holder: None, located: Vec::new() })
+        Ok(Self {
+            caller,
+            method,
+            route,
+            query,
+            body,
+            if_match,
+            holder: None,
+            stays_home: false,
+            located: Vec::new(),
+        })
     }
 
     /// A write that no path leads to.
     pub(super) fn internal(caller: Caller, route: Route) -> Self {
-        let (query, body, if_match, holder, located) = Default::default();
-        Self { caller, method: Method::Put, route, query, body, if_match, holder, located }
+        let (query, body, if_match, holder, stays_home, located) = Default::default();
+        Self {
+            caller,
+            method: Method::Put,
+            route,
+            query,
+            body,
+            if_match,
+            holder,
+            stays_home,
+            located,
+        }
     }
 
     /// Whether it goes to [`Draft::write`](crate::Draft::write), not to
@@ -254,7 +276,7 @@ impl Request {
             (Route::Collection(collection, _), _) => {
                 let first = *self.new_resources(collection).ok()?.0.first()?;
                 let named = |name| of_object(first.filled(name)?.str().ok()?);
-                let parent = || collection.parents().find_map(named);
+                let parent = || collection.parents().find_map(named).filter(|_| !self.stays_home);
                 let project = named_project(first).ok()?.map(Target::of_project);
                 let is_others = |it: &Target| {
                     project

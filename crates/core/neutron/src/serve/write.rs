@@ -257,8 +257,9 @@ impl Request {
         }
         // An admin's deletion has the proxy replaced.
         let is_replacement = operation == Operation::Delete && self.caller.is_admin();
-        if edit.get(found).is_some_and(|it: &Port| it.object.proxy().is_some()) && !is_replacement {
-            return Err(lbaas::proxies::owned_by_balancer(edit, found));
+        if !(is_replacement && edit.get(found).is_some_and(|it: &Port| it.object.proxy().is_some()))
+        {
+            lbaas::require_unowned(edit, found)?;
         }
         Ok(found)
     }

@@ -34,6 +34,9 @@ pub struct Balancer {
     /// The port of its VIP that was last given to a [way](Purpose::Way).
     #[schema(6)]
     pub last_way_port: u16,
+    /// The floating IP that clients are shown as its VIP, if they have asked for one on an external network.
+    #[schema(1001, must_understand)]
+    pub public_vip: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

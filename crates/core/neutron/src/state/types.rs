@@ -33,6 +33,9 @@ pub struct Common {
     /// The id that it has kept from Neutron.
     #[schema(1010, must_understand)]
     pub imported: Option<uuid::Uuid>,
+    /// It serves a load balancer's VIP on an external network. Only admins see it, and nobody changes it.
+    #[schema(1011, must_understand)]
+    pub is_balancers: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

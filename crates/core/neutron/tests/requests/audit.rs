@@ -137,7 +137,9 @@ pub fn delete_all(api: &mut Api) {
             "these stay: {:#?}",
             Vec::from_iter(lists.rows())
         );
-        for (_, router) in lists.rows().filter(|it| it.0 == "routers") {
+        for (_, router) in
+            lists.rows().filter(|it| it.0 == "routers" && it.1["routes"] != json!([]))
+        {
             api.set("router", &text(&router["id"]), json!({"routes": []}));
         }
         for (_, trunk) in lists.rows().filter(|it| it.0 == "trunks") {

@@ -201,7 +201,8 @@ fn check_layout(tenant: &Tenant) {
         let connected = subnets_of(tenant, id);
         assert!(disjoint(&connected));
         assert!(router.object.routes.iter().all(|r| connected.iter().any(|s| s.admits(r.nexthop))));
-        let has_gateway = router.gateway.is_some() || router.ipv6_gateway.is_some();
+        let has_gateway =
+            router.gateway.is_some() || router.common.is_balancers || router.ipv6_gateway.is_some();
         assert_eq!(router.object.external, has_gateway);
     }
 }

@@ -372,6 +372,57 @@ fn a_request_lists_every_secret_that_it_names_at_any_depth() {
 }
 
 #[test]
+fn a_vip_on_the_public_subnet_takes_one_address_and_shows_its_project_nothing_more() {
+    for (caller, is_shared) in [("alice", false), ("alice", true), ("admin", false)] {
+        let Site { mut api, routed, .. } = Site::new();
+        let public = api.public.clone();
+        let subnet = text(&api.show("network", &public)["subnets"][0]);
+        if is_shared {
+            api.sign_in("admin").share("network", &public, "*");
+        }
+        let lists = |api: &mut Api, name| {
+            ["networks", "subnets", "routers", "floatingips"]
+                .map(|it| column(&api.sign_in(name).get(it)[it], "id"))
+        };
+        let (held, seen, all) =
+            (api.cloud.addresses.0.len(), lists(&mut api, "alice"), lists(&mut api, "admin"));
+        let mut body = tree(&subnet);
+        body["loadbalancer"]["project_id"] = json!("alice");
+        body["loadbalancer"]["vip_address"] = json!("198.18.7.7");
+        body["loadbalancer"]["listeners"][0]["default_pool"]["members"][0]["subnet_id"] =
+            json!(routed.subnet);
+        let made = api.sign_in(caller).ok("POST lbaas/loadbalancers", body)["loadbalancer"].take();
+        assert_eq!(
+            [&made["vip_address"], &made["vip_subnet_id"], &made["vip_network_id"]],
+            ["198.18.7.7", &subnet, &public]
+        );
+        assert_eq!((api.cloud.addresses.0.len(), lists(&mut api, "alice")), (held + 1, seen));
+        let found = api.get(&format!("lbaas/loadbalancers?vip_subnet_id={subnet}"));
+        assert_eq!(found["loadbalancers"][0]["id"], made["id"]);
+
+        let port = api.show("port", &text(&made["vip_port_id"]));
+        let (router, inner) = (api.create("router", json!({})), &port["fixed_ips"][0]["subnet_id"]);
+        api.refused(
+            &format!("PUT routers/{router}/add_router_interface"),
+            json!({"subnet_id": inner}),
+            409,
+            "",
+        );
+        api.delete(&format!("routers/{router}"));
+        api.sign_in("admin").refused(
+            "POST ports",
+            json!({"port": {"network_id": port["network_id"]}}),
+            409,
+            "VIP",
+        );
+        api.refused(&format!("DELETE subnets/{}", text(inner)), Value::Null, 409, "VIP");
+        api.sign_in("alice")
+            .delete(&format!("lbaas/loadbalancers/{}?cascade=true", text(&made["id"])));
+        assert_eq!((api.cloud.addresses.0.len(), lists(&mut api, "admin")), (held, all));
+    }
+}
+
+#[test]
 fn a_guests_proxies_are_its_own_and_go_when_it_is_evicted() {
     let mut site = Site::new();
     site.api.share("network", &site.routed.network, "bob");

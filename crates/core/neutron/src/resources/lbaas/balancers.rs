@@ -4,16 +4,21 @@ use meshgate_model::{self as model, FixedIp, Format, Id};
 use serde_json::{Map, Value, json};
 
 use super::{
-    MAX_PARTS, assign_up, children, create_parts, guests, listeners::LISTENERS, pools::POOLS,
+    MAX_PARTS, assign_up, children, create_parts, guests,
+    listeners::LISTENERS,
+    pools::POOLS,
+    public::{self, Front},
     read_address, references, require_unused, status, unsupported, word,
 };
 use crate::{
-    Caller, Edit, Error, Guard, Request, Response,
+    Caller, Edit, Error, Guard, Request, Response, Role,
     http::{Field, Fields, Method, Result},
     resources::{
         Call, Collection, View,
         action::{Action, Arguments, Class, Run},
+        networks::NETWORKS,
         ports::PORTS,
+        public::is_external,
         subnets::SUBNETS,
     },
     state::{Common, Kind, Port, Subnet, lbaas::Balancer},
@@ -91,10 +96,30 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 
     let given =
         fields.filled("vip_port_id").map(|it| guests::find(edit, &PORTS, call, it)).transpose()?;
-    let (port_id, common) = match given {
-        Some(port) => (port, guests::inherit(edit, port, common, call)?),
-        None => (create_port(edit, (id, &common), call, second)?, common),
+    let none = Map::new();
+    let (port_id, common, front) = match given {
+        Some(port) => (port, guests::inherit(edit, port, common, call)?, None),
+        None => match read_network(edit, call)? {
+            (network, false) => {
+                (create_port(edit, (id, &common), call, network, second)?, common, None)
+            }
+            (_, true) if !common.project.is_empty() => {
+                return Err(Error::bad_request(
+                    "Make a load balancer with a public VIP by a request of its own.",
+                ));
+            }
+            (network, true) => {
+                let front = Front::create(edit, id, &network, call)?;
+                let network = json!(edit.uuid(edit.copy::<Subnet>(front.subnet)?.object.network));
+                let admin = Caller::new(edit.head().project.clone(), Role::Admin);
+                let call = Call { caller: &admin, fields: Fields::new(&none), under: None };
+                let port = create_port(edit, (id, &common), call, network, None)?;
+                front.connect(edit, port)?;
+                (port, common, Some(front))
+            }
+        },
     };
+    let fields = if front.is_some() { Fields::new(&none) } else { fields };
     let mut port: Port = edit.copy(port_id)?;
     crate::resources::trunks::require_unused(edit, port_id)?;
     if !port.device_id.is_empty()
@@ -134,6 +159,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             additional_subnet: additional.map(|it| it.subnet),
             provider,
             owns_port: given.is_none(),
+            public_vip: front.map(|it| it.floating_ip),
             ..Default::default()
         },
     );
@@ -166,12 +192,8 @@ fn read_additional(fields: Fields<'_>) -> Result<Option<Fields<'_>>> {
     }
 }
 
-fn create_port(
-    edit: &mut Edit<'_>,
-    (id, common): (Id, &Common),
-    call: Call<'_>,
-    second: Option<Fields<'_>>,
-) -> Result<Id> {
+/// The id of the VIP's network, and whether that is external.
+fn read_network(edit: &Edit<'_>, call: Call<'_>) -> Result<(Value, bool)> {
     let value = |name| call.fields.filled(name).map(|it| it.value.clone());
     let network_of = |subnet: Field<'_>| {
         let text = Collection::uuid_text(subnet)?;
@@ -187,6 +209,19 @@ fn create_port(
     let network = network.ok_or_else(|| {
         Error::bad_request("VIP must contain one of: vip_port_id, vip_network_id, vip_subnet_id.")
     })?;
+    let text = network.as_str().unwrap_or_default();
+    let owner = edit.owner_of(text, |_| Guard::Needless);
+    let is_external = NETWORKS.find(&owner, text).is_ok_and(|it| is_external(&owner, it));
+    Ok((network, is_external))
+}
+
+fn create_port(
+    edit: &mut Edit<'_>,
+    (id, common): (Id, &Common),
+    call: Call<'_>,
+    network: Value,
+    second: Option<Fields<'_>>,
+) -> Result<Id> {
     let wish = |(fields, names): (Fields<'_>, [&str; 2])| -> Map<_, _> {
         let entry = |(key, name): (&str, _)| Some((key.into(), fields.filled(name)?.value.clone()));
         WISH.into_iter().zip(names).filter_map(entry).collect()
@@ -221,8 +256,11 @@ fn choose_address(
     taken: Option<FixedIp>,
 ) -> Result<FixedIp> {
     crate::resources::provider::require_overlay(edit, port.object.network, "loadbalancer")?;
-    if crate::resources::public::is_external(edit, port.object.network) {
-        return Err(unsupported("a VIP on an external network", "Give its port a floating IP"));
+    if is_external(edit, port.object.network) {
+        return Err(unsupported(
+            "a vip_port_id on an external network",
+            "Give its vip_subnet_id instead",
+        ));
     }
     let address = fields.filled(address).map(read_address).transpose()?;
     let subnet = fields.filled(subnet).map(|it| SUBNETS.named_by(edit, it)).transpose()?;
@@ -261,15 +299,16 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
         );
         return Err(Error::bad_request(message));
     }
-    let Balancer { object, owns_port, .. } = edit.copy(id)?;
-    edit.remove(id);
+    let balancer @ Balancer { object, owns_port, .. } = &edit.copy(id)?;
+    children(edit, id, Kind::Port).into_iter().chain([id]).for_each(|it| edit.remove(it));
     // Release 0.3.0 let a router take the port, and delete it.
     let Ok(port) = edit.copy::<Port>(object.port) else { return Ok(()) };
     if port.object.router.is_some() {
         return Ok(());
     }
-    if owns_port {
-        return (PORTS.delete)(edit, object.port, caller);
+    if *owns_port {
+        (PORTS.delete)(edit, object.port, caller)?;
+        return public::remove(edit, balancer, caller);
     }
     edit.put(object.port, Port { device_id: String::new(), device_owner: String::new(), ..port });
     Ok(())
@@ -294,9 +333,13 @@ pub(super) fn delete_with_parts(edit: &mut Edit<'_>, id: Id, caller: &Caller) ->
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
-    let Balancer { object, subnet, additional_subnet, provider, .. } = tenant.get(id)?;
+    let balancer @ Balancer { object, subnet, additional_subnet, provider, .. } = tenant.get(id)?;
     let network = (tenant.get(object.port).map(|it: &Port| it.object.network))
         .or_else(|| Some(tenant.get::<Subnet>(*subnet)?.object.network));
+    let (address, network, subnet) = match public::address_of(tenant, balancer) {
+        Some(it) => (it.address.into(), Some(view.uuid(it.network)), view.uuid(it.subnet)),
+        None => (object.address, network.map(|it| tenant.uuid(it)), tenant.uuid(*subnet)),
+    };
     let show_vip =
         |(address, subnet)| json!({"ip_address": address, "subnet_id": tenant.uuid(subnet)});
     Some(json!({
@@ -309,11 +352,11 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "pools": references(view, children(tenant, id, Kind::Pool)),
         "provider": provider,
         "provisioning_status": status::provisioning(view, id),
-        "vip_address": object.address,
-        "vip_network_id": network.map(|it| tenant.uuid(it)),
+        "vip_address": address,
+        "vip_network_id": network,
         "vip_port_id": tenant.uuid(object.port),
         "vip_qos_policy_id": null,
         "vip_sg_ids": [],
-        "vip_subnet_id": tenant.uuid(*subnet),
+        "vip_subnet_id": subnet,
     }))
 }

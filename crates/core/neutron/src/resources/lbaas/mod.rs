@@ -6,10 +6,12 @@ pub mod guests;
 pub mod listeners;
 pub mod members;
 pub mod monitors;
+mod owned;
 pub mod policies;
 pub mod pools;
 pub mod ports;
 pub mod proxies;
+pub mod public;
 mod regex;
 pub mod rules;
 mod status;
@@ -18,6 +20,7 @@ pub mod tls;
 use std::{fmt::Display, net::IpAddr};
 
 use meshgate_model::{Id, proxy::Word};
+pub use owned::{check_port, check_subnet, require_unowned};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View};

@@ -22,7 +22,7 @@ use crate::{
     Caller, Edit, Error, Resource, Tenant,
     http::Result,
     state::{
-        Kind, Port, Stored,
+        Kind, Port,
         lbaas::{Balancer, L7Policy, Listener, MemberPool, Monitor, Proxied},
     },
 };
@@ -82,9 +82,6 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<bool> {
     let mut balancers = BTreeSet::new();
     for (id, old) in edit.unsettled() {
         let new = edit.resource(id);
-        if let Some((old, new)) = old.and_then(Port::of).zip(new.and_then(Port::of)) {
-            require_untouched(edit, id, old, new)?;
-        }
         let Some(changed) = new.or(old) else { continue };
         let Some(balancer) = balancer_of(edit, id, changed) else { continue };
         let may_need = || match new {
@@ -98,26 +95,6 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<bool> {
         }
     }
     balancers.iter().try_for_each(|&it| reconcile(edit, it)).map(|()| !balancers.is_empty())
-}
-
-/// The refusal to treat a proxy's port as a VM's.
-pub fn owned_by_balancer(tenant: &Tenant, port: Id) -> Error {
-    let message = format!(
-        "Port {} is a load balancer's proxy, and goes with that. It cannot be changed or put to another use.",
-        tenant.uuid(port)
-    );
-    Error::conflict("ServicePortInUse", message)
-}
-
-fn require_untouched(tenant: &Tenant, id: Id, old: &Port, new: &Port) -> Result<()> {
-    let uses = |Port { object: it, .. }: &Port| {
-        let detail = it.detail.as_ref().map(|it| (it.floating.len(), it.forwards.len(), it.trunk));
-        (it.binding, it.prepared, it.router, detail)
-    };
-    match old.object.proxy().is_none() || uses(old) == uses(new) {
-        true => Ok(()),
-        false => Err(owned_by_balancer(tenant, id)),
-    }
 }
 
 /// Makes a balancer's proxies, and all that leads to and from them, what its resources ask for.

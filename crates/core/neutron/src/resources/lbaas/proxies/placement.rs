@@ -166,7 +166,9 @@ fn create_port(edit: &mut Edit<'_>, id: Id, host: &ProxyHost) -> Result<()> {
         ("fixed_ips".into(), json!(wishes)),
         ("security_groups".into(), json!([])),
     ]);
-    let caller = Caller::new(edit.project_of(id), Role::Member);
+    // Only an admin sees the network of a public VIP.
+    let role = if balancer.public_vip.is_some() { Role::Admin } else { Role::Member };
+    let caller = Caller::new(edit.project_of(id), role);
     let call = Call { caller: &caller, fields: Fields::new(&body), under: None };
     let (port_id, common) = Request::begin_create(edit, &PORTS, call)?;
     (PORTS.create)(edit, port_id, common, call)?;
