@@ -3,6 +3,7 @@
 Each run starts a cluster of its own, unless MESHGATE_DIR names one that is up and empty.
 """
 
+import contextlib
 import json
 import os
 import pathlib
@@ -63,8 +64,14 @@ def cluster():
     if "MESHGATE_DIR" in os.environ:
         yield Cluster(pathlib.Path(os.environ["MESHGATE_DIR"]))
         return
+    with started() as own:
+        yield own
+
+
+@contextlib.contextmanager
+def started(*flags):
     with tempfile.TemporaryDirectory(prefix="meshgate-clients-") as folder:
-        command = [BIN / "meshgate", "up", "--hosts", "3", "--dir", folder]
+        command = [BIN / "meshgate", "up", "--hosts", "3", "--dir", folder, *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
             try:
                 assert any("are up" in line for line in launcher.stdout), (

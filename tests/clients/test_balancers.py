@@ -23,7 +23,7 @@ def test_the_command_line_builds_edits_and_deletes_a_balancer(run):  # noqa: F81
     assert column(run("loadbalancer listener list --loadbalancer site"), "name") == ["http"]
     assert "ovn" in column(run("loadbalancer provider list"), "name")
     assert run("loadbalancer quota defaults show")["member"] == 20000
-    run("loadbalancer listener set http --insert-headers X-Forwarded-For=true", fails="whole connections")
+    run("loadbalancer listener set http --insert-headers X-Forwarded-For=true", fails="meshgate proxies")
     run("loadbalancer listener set http --connection-limit 100")
     assert run("loadbalancer listener show http")["connection_limit"] == 100
     run("loadbalancer listener unset http --connection-limit")

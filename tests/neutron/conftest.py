@@ -7,6 +7,7 @@ import os
 
 import pytest
 import services
+import webs
 
 
 @pytest.fixture(scope="session")
@@ -24,6 +25,12 @@ def neutron(keystone, tmp_path_factory):
         yield os.environ["NEUTRON_URL"]
         return
     with services.neutron(tmp_path_factory.mktemp("neutron"), keystone) as url:
+        yield url
+
+
+@pytest.fixture(scope="session")
+def barbican(keystone, tmp_path_factory):
+    with webs.barbican(tmp_path_factory.mktemp("barbican"), keystone) as url:
         yield url
 
 

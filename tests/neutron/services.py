@@ -181,10 +181,10 @@ def create(url: str, token: str, kind: str, fields: dict[str, Any]) -> str:
 
 
 @contextlib.contextmanager
-def meshgate(folder: pathlib.Path, identity: Keystone, *flags: str) -> Iterator[str]:
+def meshgate(folder: pathlib.Path, identity: Keystone, *flags: str, taps: bool = False) -> Iterator[str]:
     """A cluster, with one more API server that checks tokens at Keystone."""
     up = [BIN / "meshgate", "up", "--dir", folder, "--hosts", "2", "--store-replicas", "1"]
-    subprocess.run([*up, "--no-tls", "--detach"], check=True, capture_output=True)
+    subprocess.run([*up, "--no-tls", "--detach", *["--taps"] * taps], check=True, capture_output=True)
     try:
         processes = json.loads((folder / "cluster.json").read_text())["processes"]
         command = next(it["command"] for it in processes if it["role"] == "api")

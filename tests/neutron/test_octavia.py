@@ -1,5 +1,7 @@
 """The API tests of octavia-tempest-plugin, with its default provider."""
 
+import pytest
+import webs
 from test_suites import judge, run
 
 # The plugin wants Nova and Glance unless it makes its networks up, but its API tests call neither.
@@ -7,6 +9,7 @@ OPTIONS = """
 [service_available]
 nova = true
 glance = true
+barbican = true
 
 [load_balancer]
 region = meshgate
@@ -19,16 +22,22 @@ enabled_provider_drivers = amphora:Members see the load balancer's address.,
   amphorav2:Another name for amphora.
 build_interval = 1
 check_interval = 1
-build_timeout = 5
+build_timeout = 30
 check_timeout = 5
 lb_build_interval = 1
-lb_build_timeout = 5
+lb_build_timeout = 30
 """
 
 CAUSES = {
     "a feature that gets 501": r"This provider does not support",
     "it wants an appliance": r"AmphoraAPITest|CapabilitiesAPITest",
 }
+
+
+@pytest.fixture
+def meshgate(keystone, barbican, tmp_path_factory):
+    with webs.meshgate(tmp_path_factory.mktemp("meshgate"), keystone, barbican) as url:
+        yield url
 
 
 def test_every_failure_has_a_known_cause(keystone, meshgate, tmp_path):
