@@ -12,7 +12,7 @@ use meshgate_model::{
 };
 use meshgate_wire::peer::Message;
 
-use super::migration::Switchover;
+use super::{Turns, migration::Switchover};
 use crate::{
     Counter, DropReason,
     conntrack::{FlowTable, NatTable, Ownership, PortIndex},
@@ -80,6 +80,7 @@ pub struct HostParts<'a> {
     pub config_current_at: Time,
     pub flows: &'a mut FlowTable,
     pub nonces: &'a mut Nonces,
+    pub turns: &'a mut Turns,
     pub now: Time,
     /// The machine's clock. Unlike the host's own, it runs on while the agent is paused or down.
     pub uptime: Time,

@@ -1,6 +1,7 @@
 //! What a host gets back from some of the gateways, while it cannot be sure of the rest.
 
 use meshgate_model::ObjectRef;
+use meshgate_wire::peer::Message;
 
 use crate::{recovery::LONGEST_WAIT, world::*};
 
@@ -259,6 +260,32 @@ fn a_boot_asks_for_the_last_lifes_ports_until_the_gateways_answer() {
     world.wait(5_000);
     world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
     world.wait(2_000);
+    assert!(!connect(&mut world).iter().any(|it| old.contains(it)));
+}
+
+#[test]
+fn many_boots_on_a_host_ask_a_silent_gateway_no_more_than_one_does_and_all_get_their_answers() {
+    let mut world = World::new();
+    let vms = Vec::from_iter((5..35).map(|n| world.vm(0, &format!("10.0.0.{n}"))));
+    let connect = |world: &mut World| {
+        let flows = vms.iter().flat_map(|&vm| [vm; 20]);
+        Vec::from_iter(flows.map(|vm| world.connect(vm, SERVER, UDP).unwrap().response.to))
+    };
+    let old = connect(&mut world);
+    world.hosts[0].kill();
+    world.ignore_queries();
+    for &vm in &vms {
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm);
+    }
+    world.wait(5_000);
+    world.capture.clear();
+    world.wait(10_000);
+    let is_query =
+        |it: &&Datagram| matches!(Message::decode(&it.open().1), Some(Message::Query(_)));
+    assert_eq!(world.capture.iter().filter(is_query).count(), 2 * 10);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(1_100);
     assert!(!connect(&mut world).iter().any(|it| old.contains(it)));
 }
 

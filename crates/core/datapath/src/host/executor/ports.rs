@@ -36,6 +36,13 @@ impl Executor {
         self.drain(sink);
     }
 
+    /// Has the ports whose turn it is ask their gateways.
+    pub(super) fn offer_turns(&mut self, sink: &mut dyn Sink) {
+        while let Some(index) = self.turns.offer(self.now) {
+            self.port_event(index, Event::Reconcile, sink);
+        }
+    }
+
     /// The port's frames are this guest's. Those of any other that are pending must not pass for them.
     #[inline]
     pub fn follow_guest(&mut self, port: ObjectRef, guest: Guest, sink: &mut dyn Sink) {
@@ -70,6 +77,9 @@ impl Executor {
         let port = local.id();
         let may_call_out = matches!(event, Event::GuestArrived(_))
             && local.config.as_ref().is_some_and(|it| it.is_public());
+        if let Event::Report(gateway, _) = event {
+            self.turns.hear(gateway, index, self.now);
+        }
         let host = HostParts {
             me: self.config.fleet.me,
             tenant: self.config.tenant(port.tenant),
@@ -78,6 +88,7 @@ impl Executor {
             config_current_at: self.config.freshness.current_at(),
             flows: &mut self.flows,
             nonces: &mut self.nonces,
+            turns: &mut self.turns,
             now: self.now,
             uptime,
         };

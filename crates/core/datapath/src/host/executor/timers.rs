@@ -16,6 +16,8 @@ use crate::{
 enum Timer {
     /// The local ports' state machines, and what peers have said of any port.
     Ports,
+    /// The ports that wait to ask a gateway.
+    Turns,
     /// The next request for a proof that the config is current.
     Confirmation,
     VirtualIps,
@@ -35,8 +37,9 @@ enum Timer {
 
 impl Timer {
     /// Those that are due together fire in this order.
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Ports,
+        Self::Turns,
         Self::Confirmation,
         Self::VirtualIps,
         Self::Copies,
@@ -70,6 +73,7 @@ impl Executor {
     fn deadline(&self, timer: Timer) -> Time {
         match timer {
             Timer::Ports => self.ports_due,
+            Timer::Turns => self.turns.due(),
             Timer::Confirmation => self.config.freshness.due(),
             Timer::VirtualIps => self.addresses.due(),
             Timer::Copies => self.replicator.due(),
@@ -88,6 +92,7 @@ impl Executor {
                 self.review_provisional(sink);
                 self.reconcile_all(sink);
             }
+            Timer::Turns => self.offer_turns(sink),
             Timer::Confirmation => self.ask_for_confirmation(sink),
             Timer::VirtualIps => self.with_addresses(sink, Addresses::on_timer),
             Timer::Copies => {

@@ -7,7 +7,7 @@
 use meshgate_model::{HostId, Id, Life, Port};
 use meshgate_wire::{
     packet::protocol,
-    peer::{Message, Report, Scope},
+    peer::{Report, Scope},
 };
 
 use super::{
@@ -72,9 +72,7 @@ impl Leftovers {
         if queries.is_answered() || now >= *until {
             return self.queries = None;
         }
-        for (gateway, query) in queries.poll(cx.host.gateways, now) {
-            cx.emit(Effect::Send(gateway, Message::Query(query)));
-        }
+        queries.poll(cx);
         cx.emit(Effect::WakeAt(queries.due(now)));
     }
 }

@@ -2,6 +2,7 @@
 
 mod leftovers;
 mod queries;
+mod turns;
 
 use std::collections::BTreeSet;
 
@@ -9,8 +10,9 @@ pub use leftovers::Leftovers;
 use meshgate_model::{Floating, Forward, HostId};
 use meshgate_wire::{
     packet::FlowKey,
-    peer::{Message, Report, Scope, Translation},
+    peer::{Report, Scope, Translation},
 };
+pub use turns::Turns;
 
 use self::queries::{Asker, Queries};
 use super::effects::{Context, Effect};
@@ -75,9 +77,7 @@ impl Recovery {
         let now = cx.host.now;
         let start = || Box::new(Queries::new(asker, cx.host.nonces.draw()));
         let queries = self.queries.get_or_insert_with(start);
-        for (gateway, query) in queries.poll(cx.host.gateways, now) {
-            cx.emit(Effect::Send(gateway, Message::Query(query)));
-        }
+        queries.poll(cx);
         let has_term = cx.serving().is_some_and(|it| it.past.datagrams == Coverage::Partial);
         // A guest without a life's name is told of other lives' flows too.
         let is_sure = |flow: &Flow, cx: &Context| asker.life.is_known() && !may_be_called(flow, cx);

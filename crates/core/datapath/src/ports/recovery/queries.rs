@@ -1,12 +1,13 @@
 //! One table's questions to the gateways: whom to ask, what has come, and what that proves.
 
-use std::{collections::BTreeMap, mem, net::SocketAddr};
+use std::{collections::BTreeMap, mem};
 
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id, Life};
-use meshgate_wire::peer::{Query, Report, Scope, Translation, TranslationKey};
+use meshgate_wire::peer::{Message, Query, Report, Scope, Translation, TranslationKey};
 
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
+    ports::effects::{Context, Effect},
     recovery::{TranslationExt, digest_of},
     time::{Millis, Time},
 };
@@ -67,19 +68,20 @@ impl Queries {
         }
     }
 
-    /// The queries that are due.
-    pub fn poll(
-        &mut self,
-        fleet: &BTreeMap<HostId, SocketAddr>,
-        now: Time,
-    ) -> Vec<(HostRef, Query)> {
+    /// Sends the queries that are due. Repeats wait for [their turn](super::Turns), and so does what nothing waits for.
+    pub fn poll(&mut self, cx: &mut Context) {
+        let (fleet, now) = (cx.host.gateways, cx.host.now);
         if !fleet.keys().eq(self.gateways.keys()) {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
         }
-        let (mut queries, Asker { life, term, generation, scope, .. }) = (Vec::new(), self.asker);
+        let Asker { life, term, generation, scope, .. } = self.asker;
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
-            if !gateway.is_done && now >= gateway.query_at {
+            let is_urgent = gateway.retry == Millis::ZERO && scope != Scope::EarlierLives;
+            if !gateway.is_done
+                && now >= gateway.query_at
+                && (is_urgent || cx.host.turns.take(id, cx.index, now))
+            {
                 gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
                 gateway.query_at = now + gateway.retry;
                 let query = Query {
@@ -91,10 +93,9 @@ impl Queries {
                     scope,
                     reads_ports: true,
                 };
-                queries.push((HostRef { id, tunnel }, query));
+                cx.emit(Effect::Send(HostRef { id, tunnel }, Message::Query(query)));
             }
         }
-        queries
     }
 
     /// When to poll again.

@@ -1,0 +1,24 @@
+# A host's ports take turns to ask the gateways
+
+**The problem.** The [first run of `region`](runs/0.5.0/region-1.md) that finished, on 110 machines at 08efa5e7, failed before its first change. Half of all connections needed a second try from the first second to the last.
+Hosts sent 244 million messages in 75 s, which is 279 for each connection. Bare packets took up to 30 s to reach a gateway's machine, and the gateways dropped 56 million packets whose sessions they could not prove in time.
+
+By reading, those were questions about earlier lives. A VM that boots on a host which lacks its last life's table [asks every gateway](../docs/internals/nat-state.md) for that life's public ports. Each port repeated that by itself, after 20 ms and at last once a second.
+400,000 VMs and 16 gateways make 6.4 million questions, and six repeats of each in the first 1.3 s. Once the answers are late, the repeats keep them so, for 193 s.
+
+The benchmark had never met this, because its hosts used to see each port being bound, and so knew that it had no past. They now start after the objects are loaded. **A power cut starts a real fleet in the same way.**
+
+| option | verdict |
+|---|---|
+| Start the benchmark's hosts first again | It hides what a power cut does. |
+| One question for all of a host's ports | It would send a thirtieth of the packets. But a message has one tenant's key, a gateway of 0.4.0 would still need the old form, and repeats would still have no brake. Not built. |
+| A budget of questions a second for each host | The right figure depends on the fleet's size and the gateways' speed. |
+| **One question under way from a host to each gateway** | Chosen. The next leaves when that is answered, so the gateways set the pace. A turn without an answer lasts twice as long as the last, up to 1 s. |
+
+A table that has lost state still sends its first question at once, since packets wait for that answer. Only its repeats take turns.
+
+An answer to an earlier turn starts no new one. Otherwise each timeout would leave one more question under way for good. Turns go round the ports in order, so one that is never answered costs the others one turn.
+
+**What it gains by itself.** In the test with 30 boots on one host, two silent gateways get 20 questions in 10 s, where each port used to send that many.
+
+**What is left.** A VM that has been bound away from a silent host tells every gateway so once a second, for as long as that host stays silent. That is 600 messages in the same test. It does not grow when a gateway is slow.
