@@ -103,6 +103,17 @@ impl<'a> Line<'a> {
         }
     }
 
+    /// Does `work` of the reader's own. The member is asked nothing meanwhile, so its silence does not count.
+    pub async fn while_asking_nothing<T>(&self, work: impl Future<Output = T>) -> T {
+        let excuse = async {
+            loop {
+                self.has_heard.store(true, Ordering::Relaxed);
+                sleep(TICK / 2).await;
+            }
+        };
+        tokio::select! { done = work => done, never = excuse => never }
+    }
+
     pub async fn falls_silent(&self) -> Unavailable {
         let mut ticks = 0;
         loop {
@@ -139,5 +150,21 @@ impl AsyncRead for Heard {
         let poll = Pin::new(&mut self.reader).poll_read(context, buffer);
         self.has_heard.fetch_or(poll.is_ready(), Ordering::Relaxed);
         poll
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Store, testing::Etcd};
+
+    /// Decoding a large store takes so long on a busy machine, and each new attempt would too.
+    #[tokio::test]
+    async fn a_member_is_not_left_for_its_silence_while_it_is_asked_nothing() {
+        let etcd = Etcd::start().await.unwrap();
+        let store = Store::connect(&etcd.args()).await.unwrap();
+        let line = Line::open(&store.client.router).await.unwrap();
+        let decoding = line.while_asking_nothing(sleep(TICK * (GIVE_UP_AFTER_TICKS + 4)));
+        line.unless_silent(decoding.map(Ok)).await.unwrap();
     }
 }

@@ -34,7 +34,8 @@ pub(super) async fn read_listing(
     let (theirs, ours) = tokio::try_join!(theirs, list(line, entries, file))?;
     ensure!(ours == theirs, "two members list different keys");
     let keys = keys.clone();
-    Ok(tokio::task::spawn_blocking(move || sorter.decode(&keys)).await??)
+    let decoded = tokio::task::spawn_blocking(move || sorter.decode(&keys));
+    Ok(line.while_asking_nothing(decoded).await??)
 }
 
 impl Client {
