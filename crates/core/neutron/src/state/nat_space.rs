@@ -136,12 +136,20 @@ impl Blocks {
     fn gaps(&self) -> impl Iterator<Item = (u32, u32)> {
         let mut next = 0;
         std::iter::from_fn(move || {
-            let start = next + self.owners[next..].iter().position(|&count| count == 0)?;
-            let size = self.owners[start..].iter().take_while(|&&count| count == 0).count();
+            let start = next + leading(&self.owners[next..], |count| count > 0);
+            let size = leading(&self.owners[start..], |count| count == 0);
             next = start + size;
-            Some((start as u32, size as u32))
+            (size > 0).then_some((start as u32, size as u32))
         })
     }
+}
+
+/// How many of the first counts `fit`. Every boot and every loaded port asks, so it tests many in one instruction.
+fn leading(counts: &[u8], fit: impl Fn(u8) -> bool) -> usize {
+    const AT_ONCE: usize = 16;
+    let all_fit = |some: &&[u8; AT_ONCE]| some.iter().fold(true, |all, &count| all & fit(count));
+    let whole = counts.as_chunks().0.iter().take_while(all_fit).count() * AT_ONCE;
+    whole + counts[whole..].iter().take_while(|&&count| fit(count)).count()
 }
 
 fn ports_of(start: u32, count: u32) -> Option<(u16, u16)> {

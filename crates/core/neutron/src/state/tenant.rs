@@ -4,8 +4,10 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use meshgate_model::{
-    Change, DecodeError, Head, Id, KEY_OVERHEAD_BYTES, ObjectRef, TenantId, encode_stored,
+    Change, DecodeError, Head, Id, KEY_OVERHEAD_BYTES, ObjectRef, Record, STORE_FORMAT, TenantId,
+    encode_stored,
 };
+use meshgate_schema::Message;
 use uuid::Uuid;
 
 use super::{
@@ -84,7 +86,25 @@ impl Entry {
     }
 
     pub fn new(resource: Resource) -> Arc<Self> {
-        let stored_bytes = KEY_OVERHEAD_BYTES + encode_stored(&resource.to_record()).len();
+        let record_bytes = encode_stored(&resource.to_record()).len();
+        Self::of_size(resource, record_bytes)
+    }
+
+    /// The same as [`new`](Self::new) gives, without making the record again.
+    fn from_record(record: &Record, scratch: &mut Vec<u8>) -> Result<Arc<Self>, DecodeError> {
+        let mut bytes = |record: &Record| {
+            scratch.clear();
+            record.encode_to(scratch);
+            scratch.len()
+        };
+        // A draft's record has no version yet.
+        let undated =
+            bytes(record) - bytes(&Record { written: record.written, ..Record::default() });
+        Ok(Self::of_size(Resource::from_record(record)?, size_of_val(&STORE_FORMAT) + undated))
+    }
+
+    fn of_size(resource: Resource, record_bytes: usize) -> Arc<Self> {
+        let stored_bytes = KEY_OVERHEAD_BYTES + record_bytes;
         steps::take(stored_bytes / BYTES_PER_STEP);
         Arc::new(Self { resource, stored_bytes })
     }
@@ -118,13 +138,13 @@ impl Tenant {
 
     /// Applies a stored change. After an error the tenant is as it was.
     pub fn apply(&mut self, change: &Change) -> Result<(), DecodeError> {
-        let decoded = change
-            .records
-            .iter()
-            .map(|(id, record)| Ok((*id, record.as_ref().map(Resource::from_record).transpose()?)));
-        let decoded = decoded.collect::<Result<Vec<_>, DecodeError>>()?;
-        for (id, resource) in decoded {
-            self.replace(id, resource.map(Entry::new));
+        let mut scratch = Vec::new();
+        let mut entry = |record| Entry::from_record(record, &mut scratch);
+        let records = change.records.iter();
+        let decoded =
+            records.map(|(id, record)| Ok((*id, record.as_ref().map(&mut entry).transpose()?)));
+        for (id, entry) in decoded.collect::<Result<Vec<_>, DecodeError>>()? {
+            self.replace(id, entry);
         }
         self.head = change.head.clone();
         Ok(())
