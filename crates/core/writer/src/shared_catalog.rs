@@ -11,23 +11,22 @@ use meshgate_neutron::{Catalog, Tenant, Workers};
 
 type Tenants = OrdMap<TenantId, Arc<Tenant>>;
 
-/// The catalog of whichever view asked last. All views since the store was loaded share one.
+/// The catalog of whichever view asked last, if any has. All views since the store was loaded share one.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct SharedCatalog(Arc<Mutex<(Tenants, Catalog)>>);
+pub(crate) struct SharedCatalog(Arc<Mutex<Option<(Tenants, Catalog)>>>);
 
 impl SharedCatalog {
-    pub fn built_by(workers: &impl Workers, tenants: &Tenants) -> Self {
-        Self::new(tenants, Catalog::built_by(workers, tenants.values().map(Arc::as_ref)))
-    }
-
     /// `catalog` is that of `tenants`.
     pub fn new(tenants: &Tenants, catalog: Catalog) -> Self {
-        Self(Arc::new(Mutex::new((tenants.clone(), catalog))))
+        Self(Arc::new(Mutex::new(Some((tenants.clone(), catalog)))))
     }
 
     /// That of these tenants, which may be older or newer than the last. It takes time for each resource that differs.
-    pub fn of(&self, tenants: &Tenants) -> Catalog {
-        let (entered, catalog) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+    /// The first call has the `workers` build it.
+    pub fn of(&self, tenants: &Tenants, workers: &impl Workers) -> Catalog {
+        let build = || Catalog::built_by(workers, tenants.values().map(Arc::as_ref));
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let (entered, catalog) = last.get_or_insert_with(|| (tenants.clone(), build()));
         for difference in entered.diff(tenants) {
             match difference {
                 DiffItem::Add(_, new) => catalog.update(None, new),

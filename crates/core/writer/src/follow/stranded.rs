@@ -1,7 +1,7 @@
 //! Finds the ports of a retired host whose name has been enrolled again, as after a stolen disk.
 
-use meshgate_model::TenantId;
-use meshgate_neutron::Tenant;
+use meshgate_model::{HostId, TenantId};
+use meshgate_neutron::{Tenant, state::Key};
 
 use crate::View;
 
@@ -12,9 +12,16 @@ pub(super) struct Stranded {
 }
 
 impl Stranded {
-    /// The tenants that have ports to bind anew.
-    pub fn next_round(&mut self, view: &View) -> Vec<TenantId> {
-        let tenants = self.tenants.get_or_insert_with(|| view.tenants().map(Tenant::id).collect());
+    /// The tenants that have ports to bind anew. The `enrolled` agents are in order.
+    pub fn next_round(&mut self, view: &View, enrolled: &[HostId]) -> Vec<TenantId> {
+        let names_another = |tenant: &&Tenant| {
+            let mut hosts = tenant.scan(Key::Host(HostId(0))..=Key::Host(HostId(u64::MAX)));
+            hosts
+                .any(|it| matches!(it.0, Key::Host(host) if enrolled.binary_search(&host).is_err()))
+        };
+        let tenants = self
+            .tenants
+            .get_or_insert_with(|| view.tenants().filter(names_another).map(Tenant::id).collect());
         let ports = |&id: &_| view.tenant(id).into_iter().flat_map(|it| view.stranded_ports(it));
         tenants.retain(|id| ports(id).next().is_some());
         tenants

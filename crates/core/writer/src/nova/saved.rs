@@ -138,7 +138,8 @@ fn cached(port: &Port) -> impl PartialEq {
 pub(crate) fn sweep(view: &View, now: Duration) -> impl Iterator<Item = Transaction> {
     let events = || view.nova_events.iter();
     let mut counts = BTreeMap::<_, usize>::new();
-    let excess = events().filter(|((port, _), _)| {
+    let has_excess = view.nova_event_counts.values().any(|&count| count > MAX_PER_TENANT);
+    let excess = events().take_while(|_| has_excess).filter(|((port, _), _)| {
         let count = counts.entry(port.tenant).or_default();
         *count += 1;
         *count > MAX_PER_TENANT

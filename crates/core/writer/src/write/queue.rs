@@ -215,8 +215,10 @@ impl<T> WriteQueue<T> {
     }
 
     /// Whether other servers have lately written the tenant too. If so, poll it after every new view.
-    pub fn is_contested(&self) -> bool {
-        self.contention.is_contested(self.now)
+    ///
+    /// It takes the time, since an idle queue gets no ticks, and would stay contested for ever.
+    pub fn is_contested(&self, now: Duration) -> bool {
+        self.contention.is_contested(now)
     }
 
     /// Takes back the writes in flight, if the view shows that another server has written the version that the

@@ -204,3 +204,16 @@ fn a_tenants_writes_take_a_few_round_trips_at_any_rate_and_through_any_number_of
         assert!(rate < 1.0 || conflicts + tickets < 40);
     }
 }
+
+/// Its server polls a contested queue at every view, and never drops it.
+#[test]
+fn an_idle_queue_stops_being_contested_although_it_gets_no_ticks() {
+    let (mut rig, tenant) = (Rig::new("198.18.0.0/24"), TenantId::of_project("a"));
+    let creation = || write("a", "POST", "networks", json!({"network": {}}), None);
+    rig.feed(1);
+    rig.run(0, creation());
+    rig.run(1, creation());
+    let queue = &rig.servers[1].queues[&tenant];
+    assert!(queue.is_idle() && queue.is_contested(rig.now));
+    assert!(!queue.is_contested(rig.now + Duration::from_secs(60)));
+}

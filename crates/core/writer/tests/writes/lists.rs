@@ -1,6 +1,6 @@
 //! Lists, whose catalog follows the store only when one asks for it.
 
-use meshgate_neutron::{Request, Steps};
+use meshgate_neutron::{OneByOne, Request, Steps};
 use meshgate_writer::{RequestContext, View};
 use serde_json::{Value, json};
 
@@ -43,7 +43,7 @@ fn a_list_of_a_prepared_view_enters_nothing_into_the_catalog() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
     rig.vm(&network);
-    let prepared = latest(&mut rig).for_lists();
+    let prepared = latest(&mut rig).for_lists(&OneByOne);
     let steps_of_list = |rig: &Rig| {
         let steps = Steps::from_now();
         assert_eq!(listed(rig, &prepared).len(), 1);

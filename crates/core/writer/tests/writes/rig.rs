@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::*;
-use meshgate_neutron::{Caller, Request, Role};
+use meshgate_neutron::{Caller, OneByOne, Request, Role};
 use meshgate_wire::stream::Progress;
 use meshgate_writer::*;
 use serde_json::{Value, json};
@@ -165,7 +165,7 @@ impl Rig {
         let seen = self.store.log.partition_point(|c| c.revision <= cache.view().revision());
         self.store.log[seen..].iter().for_each(|commit| cache.apply(commit, self.now).unwrap());
         // A server soon does so too, so this work counts as a write's and not as the next list's.
-        drop(cache.view().for_lists());
+        drop(cache.view().for_lists(&OneByOne));
     }
 
     /// Runs one server until it has this answer. Its feed moves only after it has tried.

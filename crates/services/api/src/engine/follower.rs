@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -48,7 +48,7 @@ pub struct FleetReport {
     pub confirmed: BTreeMap<HostId, Revision>,
 }
 
-struct AllCores;
+pub(super) struct AllCores;
 
 impl Workers for AllCores {
     fn map<T: Send, R: Send>(
@@ -124,10 +124,15 @@ async fn follow(
     };
     follower.cache.expect_relays(relays);
     loop {
+        let (before, mut has_ticked) =
+            ((follower.is_open, follower.cache.view().revision()), false);
         tokio::select! {
             item = feed.recv() => follower.on_feed(item.context("the store's feed has ended")?)?,
             Some(event) = events.recv() => follower.on_event(event),
-            _ = ticks.tick() => follower.tick(),
+            _ = ticks.tick() => {
+                follower.tick();
+                has_ticked = true;
+            }
             _ = rounds.tick() => follower.keep_up(),
         }
         // Each new view wakes all who wait for one, and makes the next change copy what it touches.
@@ -141,6 +146,9 @@ async fn follow(
         follower.is_open = follower.is_open || follower.engine.is_loaded() && is_heard();
         if follower.is_open {
             publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));
+            if has_ticked || before != (true, follower.cache.view().revision()) {
+                follower.engine.store_news.send_replace(());
+            }
         }
     }
 }
@@ -229,7 +237,8 @@ impl Follower {
             Some(_) if !self.is_open => self.health.set_waiting("waiting to hear from agents"),
             Some(stale) if stale < MAX_STALE => match &self.closed {
                 Some(why) => self.health.set_waiting(why),
-                None => self.health.set_ready(),
+                None if self.engine.has_catalog.load(Relaxed) => self.health.set_ready(),
+                None => self.health.set_waiting("indexing the store for lists"),
             },
             Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),
             None => self.health.set_waiting("waiting to read the store"),

@@ -10,7 +10,10 @@ mod sharing;
 pub mod terms;
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -27,6 +30,7 @@ use tokio::{
 };
 
 use self::{
+    follower::AllCores,
     limited::Limited,
     outbox::Outbox,
     queues::{Submission, WriteQueues},
@@ -57,12 +61,17 @@ pub struct Engine {
     pub events: mpsc::Sender<Event>,
     settings: Settings,
     views: watch::Receiver<Published>,
+    /// Follows each view that has more than relays' reports. Those come thousands of times a second in a large
+    /// fleet, and must not wake every read and write queue that waits for the store.
+    store_news: watch::Sender<()>,
     /// Whether the store has been read.
     is_loaded: watch::Sender<bool>,
     queues: WriteQueues,
     outbox: Outbox,
     /// Held while the catalog catches up, so that only one thread is blocked by that.
     cataloguing: Mutex<()>,
+    /// Whether it has been built once. A server answers all but lists before that.
+    has_catalog: AtomicBool,
     started: Instant,
 }
 
@@ -115,10 +124,12 @@ impl Engine {
             events,
             settings,
             views,
+            store_news: watch::Sender::default(),
             is_loaded,
             queues,
             outbox,
             cataloguing: Mutex::default(),
+            has_catalog: AtomicBool::new(false),
             started,
         });
         tasks.spawn(follower::run(engine.clone(), relays, seen, inbox, publisher, health));
@@ -158,6 +169,18 @@ impl Engine {
         match met.ok().and_then(|view| view.clone()) {
             Some(view) => view,
             None => std::future::pending().await,
+        }
+    }
+
+    /// The latest view, once that has this revision.
+    async fn view_from(&self, revision: Revision) -> Arc<View> {
+        let mut news = self.store_news.subscribe();
+        loop {
+            if let Some(view) = self.latest().filter(|view| view.revision() >= revision) {
+                return view;
+            }
+            // It fails only without a sender, and `self` has one.
+            let _ = news.changed().await;
         }
     }
 
@@ -210,7 +233,7 @@ impl Engine {
         }
         let confirmed = async {
             let revision: Revision = self.store.revision().await.ok()?;
-            Some(self.view_when(|view| view.revision() >= revision).await)
+            Some(self.view_from(revision).await)
         };
         timeout(READ_TIME, confirmed).await.ok().flatten().ok_or_else(|| {
             let message = "The store has no majority or cannot be reached. Try again later.";
@@ -222,14 +245,16 @@ impl Engine {
     pub async fn view_for_lists(&self) -> Arc<View> {
         let _turn = self.cataloguing.lock().await;
         let view = self.latest().unwrap_or_default();
-        with_effort(Effort::Heavy, || view.for_lists()).into()
+        with_effort(Effort::Heavy, || view.for_lists(&AllCores)).into()
     }
 
     async fn keep_catalog_close(self: Arc<Self>) -> anyhow::Result<()> {
-        let mut entered = Revision::ZERO;
+        let mut entered = None;
         loop {
-            drop(self.view_when(|view| view.revision() != entered).await);
-            entered = self.view_for_lists().await.revision();
+            if self.latest().is_some_and(|view| Some(view.revision()) != entered) {
+                entered = Some(self.view_for_lists().await.revision());
+                self.has_catalog.store(true, Relaxed);
+            }
             sleep(CATALOG_GAP).await;
         }
     }
