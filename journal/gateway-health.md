@@ -114,3 +114,19 @@ At this load the slow gateway still kept up, so no connection failed in either r
 
 That run also caught a mistake that no test had. Protecting every private range had cut off the benchmark's emulated
 outside, which is in 100.64.0.0/10.
+
+## A firewall that forwards nothing
+
+After an install of Docker, a gateway's machine drops every forwarded packet. Its routes and its next hop are sound, so it said that it was well, and 0 of 20 calls worked.
+Only a packet that takes the real way shows that. The question was how to see it pass. Only the last option was built.
+
+| option | why not |
+|---|---|
+| The kernel's count of forwarded packets | It is for the whole machine, and whether it counts before or after the firewall has changed between kernels. |
+| A probe from the TUN device back into it | A correct firewall, which forwards only between that device and the uplink, would fail it. |
+| A probe that dies at the next hop, seen by a packet socket | The gateway would need `CAP_NET_RAW`. Each probe would earn an ICMP error for a tenant's address, several times a second and for ever. |
+| Watching the tenants' own packets leave | A withdrawn gateway has none, and a tenant could withdraw gateways by calling what the firewall forbids. |
+| **A probe that the agent's own nftables rule counts and drops, after all other rules** | Chosen. Nothing leaves the machine, and the rule ends with the process. |
+
+Every packet that leaves the machine now passes one more rule, which compares eight bytes. That cost was not measured.
+The way *in* is not tested: nothing but a router can put a packet on the uplink's receiving side, and it sends none to a withdrawn gateway.

@@ -22,7 +22,7 @@ const FAR_SERVER: (Ipv4Addr, u16) = (Ipv4Addr::new(192, 0, 2, 9), 7);
 const PACKET_GAP: Duration = Duration::from_millis(10);
 
 /// Its name; commands that cause and end it, with `#` for the gateway's number; what `/healthz` says.
-const FAULTS: [(&str, &str, &str, &str); 7] = [
+const FAULTS: [(&str, &str, &str, &str); 8] = [
     (
         "the default route is deleted",
         "ip route delete default table 10#",
@@ -68,6 +68,14 @@ const FAULTS: [(&str, &str, &str, &str); 7] = [
         "echo 0 > /proc/sys/net/ipv4/conf/outside#/forwarding",
         "echo 1 > /proc/sys/net/ipv4/conf/outside#/forwarding",
         "does not forward",
+    ),
+    (
+        "its firewall forwards nothing to its uplink",
+        "nft add table ip wall
+         nft add chain ip wall forward '{ type filter hook forward priority 0; }'
+         nft add rule ip wall forward iifname outside# oifname up# drop",
+        "nft delete table ip wall",
+        "firewall forwards nothing",
     ),
 ];
 

@@ -165,7 +165,7 @@ pub struct Args {
     #[arg(hide = !HAS_LAB)]
     pub outside_listen: Option<SocketAddr>,
 
-    /// Leave service unless the machine would forward a packet to one of these. None is sent
+    /// Leave service unless the machine would forward a packet to one of these. None leaves it
     /// [default: the internet; if it never had a route there, the tenants' recent destinations]
     #[arg(long, help_heading = "Gateway", value_name = "IP,...", value_delimiter = ',')]
     #[arg(requires = "outside_tun")]

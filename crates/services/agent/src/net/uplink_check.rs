@@ -1,7 +1,7 @@
 //! Whether a gateway's machine can carry packets between its TUN device and the outside.
 //!
-//! A thread asks the kernel what it would do with a tenant's packet. Nothing is sent but ARP
-//! requests and neighbour solicitations to the next hops. The same thread keeps the routes of the public addresses.
+//! A thread asks the kernel what it would do with a tenant's packet, and then [tries one](super::forwarding). Nothing leaves
+//! the machine but ARP requests and neighbour solicitations to the next hops. The same thread keeps the routes of the public addresses.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,6 +16,8 @@ use meshgate_datapath::gateway::{PublicBlock, UplinkState};
 use netlink_packet_route::neighbour::NeighbourState;
 
 use super::{
+    DeviceFile,
+    forwarding::Forwarding,
     routes::{Kernel, Link, Neighbour},
     way_in::{Coverage, WayIn},
 };
@@ -66,7 +68,11 @@ pub struct UplinkCheck(Arc<Mutex<(Traffic, Findings)>>);
 impl UplinkCheck {
     /// `targets` are the operator's, or empty. With `None` it gives no verdict, and only keeps the
     /// routes and the machine's addresses.
-    pub fn start(tun: &str, targets: Option<&[Ipv4Addr]>) -> io::Result<Self> {
+    pub fn start(
+        tun: &str,
+        file: &Arc<DeviceFile>,
+        targets: Option<&[Ipv4Addr]>,
+    ) -> io::Result<Self> {
         let named = targets.filter(|targets| !targets.is_empty());
         let mut checker = Checker {
             kernel: Kernel::open()?,
@@ -80,6 +86,8 @@ impl UplinkCheck {
             own_addresses: Vec::new(),
             next_hops: NextHops::default(),
             ipv6_next_hops: NextHops::default(),
+            forwarding: Forwarding::new(Arc::clone(file)),
+            ipv6_forwarding: Forwarding::new(Arc::clone(file)),
         };
         let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
         let handle = Self(Arc::clone(&shared));
@@ -121,6 +129,8 @@ struct Checker {
     own_addresses: Vec<IpAddr>,
     next_hops: NextHops,
     ipv6_next_hops: NextHops,
+    forwarding: Forwarding,
+    ipv6_forwarding: Forwarding,
 }
 
 impl Checker {
@@ -159,7 +169,8 @@ impl Checker {
             );
         }
         match way_to(&self.kernel, IPV6_INTERNET.into(), Some(from), tun) {
-            Ok(hops) => self.ipv6_next_hops.complaint(&self.kernel, &hops),
+            Ok(hops) => (self.ipv6_next_hops.complaint(&self.kernel, &hops))
+                .or_else(|| self.ipv6_forwarding.complaint(from.0, IPV6_INTERNET.into())),
             Err(why) => Some(why),
         }
     }
@@ -170,7 +181,7 @@ impl Checker {
         coverage: &Coverage,
         latest: Option<Ipv4Addr>,
     ) -> Verdict {
-        match self.find_way_out(tun, coverage, latest) {
+        match self.find_way_out(tun.clone(), coverage, latest) {
             Err(verdict) => {
                 // A link that has just come back may carry nothing yet, so wait for an answer.
                 self.next_hops.misses.values_mut().for_each(|misses| *misses = MISSES_ALLOWED);
@@ -179,12 +190,24 @@ impl Checker {
             Ok(hops) if let Some(why) = self.next_hops.complaint(&self.kernel, &hops) => {
                 (UplinkState::NextHopSilent, why)
             }
+            Ok(_) if let Some(why) = self.try_way_out(tun.as_ref(), coverage) => {
+                (UplinkState::RouteLost, why)
+            }
             Ok(_) if self.must_reach_targets => (UplinkState::Up, String::new()),
             Ok(_) => {
                 let why = "it has no default route, and another gateway has; see --uplink-check";
                 (UplinkState::NoDefaultRoute, why.to_owned())
             }
         }
+    }
+
+    /// It tries no tenant's destination, which a firewall may forbid on purpose.
+    fn try_way_out(&mut self, tun: Option<&Link>, coverage: &Coverage) -> Option<String> {
+        let (tun, public) = tun.zip(coverage.routed).filter(|_| self.must_reach_targets)?;
+        let has_way =
+            |&to: &IpAddr| way_to(&self.kernel, to, Some((public, tun.index)), tun).is_ok();
+        let to = self.targets.iter().map(|&to| to.into()).find(has_way)?;
+        self.forwarding.complaint(public, to)
     }
 
     /// The next hops to the outside; or why packets cannot pass.
