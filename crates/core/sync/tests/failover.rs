@@ -255,10 +255,22 @@ fn an_agent_follows_the_call_from_a_third_relay_that_freezes() {
 const STEADY_MS: u64 = 20_000;
 
 #[test]
-fn a_steady_relay_that_freezes_is_left_within_70_ms() {
+fn a_steady_relays_first_stall_of_100_ms_moves_nobody_and_a_freeze_is_left_within_130() {
     let mut fleet = Fleet::settled();
     fleet.run(STEADY_MS);
+    fleet.set([1], State::Frozen);
+    let stalled = fleet.run(100);
+    fleet.set([1], State::Well);
+    assert_eq!((stalled.moves, fleet.run(STEADY_MS).moves), (0, 0));
     fleet.set([0], State::Frozen);
+    assert_eq!((fleet.run(130).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
+}
+
+#[test]
+fn steady_relays_that_freeze_together_are_left_within_70_ms() {
+    let mut fleet = Fleet::settled();
+    fleet.run(STEADY_MS);
+    fleet.set([0, 5], State::Frozen);
     assert_eq!((fleet.run(70).cold_moves, fleet.agents_of(State::Frozen)), (0, 0));
 }
 

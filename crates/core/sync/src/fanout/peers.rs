@@ -12,7 +12,7 @@ use std::time::Duration;
 use meshgate_model::{Patience, Revision, SplitMix};
 use meshgate_wire::stream::{RelayCall, RelayProbe};
 
-use crate::timing::{CHECK_IN_PAUSE, Now, PEER_LAG, PEER_PROBE_PAUSE, PEER_SILENCE};
+use crate::timing::{CHECK_IN_PAUSE, LONE_SILENCE, Now, PEER_LAG, PEER_PROBE_PAUSE, PEER_SILENCE};
 
 /// Beyond this many, the peer that was listed longest ago is forgotten.
 const MAX_PEERS: usize = 64;
@@ -60,6 +60,13 @@ struct Peer {
     silence: Patience,
     /// It is given this many times as long. That doubles with each call in a row.
     backoff: u32,
+}
+
+impl Peer {
+    /// Whether it has just stopped answering. One that has been dead for long has not.
+    fn has_fallen_silent(&self, now: Now) -> bool {
+        self.asked_at.is_some_and(|at| (at + PEER_SILENCE.0 / 2..at + PEER_LAG).contains(&now))
+    }
 }
 
 /// One relay's watch on the others.
@@ -148,6 +155,7 @@ impl PeerWatch {
         if self.next_expiry <= now {
             self.expire(now);
         }
+        let is_alone = self.peers.values().filter(|it| it.has_fallen_silent(now)).count() < 2;
         for (&relay, peer) in &mut self.peers {
             let is_behind = !self.is_unsteady && peer.has_agents && peer.serves < held;
             peer.owes.take_if(|_| has_stalled || !is_behind);
@@ -160,7 +168,8 @@ impl PeerWatch {
             let (revision, since) = *peer.owes.get_or_insert((held, now));
             peer.asked_at.iter_mut().for_each(|at| *at += missed);
             let silent_since = since.max(*peer.asked_at.get_or_insert(now));
-            let is_silent = silent_since + peer.backoff * peer.silence.at(now) <= now;
+            let least = if is_alone { LONE_SILENCE } else { Duration::ZERO };
+            let is_silent = silent_since + peer.backoff * peer.silence.at(now).max(least) <= now;
             if !is_silent && now < since + peer.backoff * PEER_LAG {
                 let probe = RelayProbe { nonce: peer.nonce, ..RelayProbe::default() };
                 self.outbox.push_front((relay, Datagram::Probe(probe)));
