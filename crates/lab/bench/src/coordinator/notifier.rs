@@ -18,6 +18,8 @@ const BATCH_PERIOD: Duration = Duration::from_millis(100);
 /// With more machines than this, batches are rarer and larger.
 const MACHINES_AT_FULL_RATE: usize = 250;
 
+type Waiting = (Notice, BTreeSet<GeneratorIx>);
+
 pub(super) struct Notifier {
     hub: Arc<Hub>,
     plan: Arc<Plan>,
@@ -25,7 +27,7 @@ pub(super) struct Notifier {
     clock: Clock,
     /// The next batch: each notice with the generators that already have it. Times are read under
     /// this lock, so that a batch is complete up to the time that it states.
-    waiting: Mutex<Vec<(Notice, BTreeSet<GeneratorIx>)>>,
+    waiting: Mutex<Vec<Waiting>>,
 }
 
 impl Notifier {
@@ -56,6 +58,15 @@ impl Notifier {
     }
 }
 
+/// The notices of these changes that a generator lacks, which it counts as having from now on. It must hear of a boot before
+/// that VM's floating IP, or its probers would take the latter for undone, and stop.
+fn take_untold(waiting: &mut [Waiting], changes: &[ChangeIx], to: GeneratorIx) -> Vec<Notice> {
+    let is_wanted =
+        |it: &Notice| matches!(it, Notice::Change { change, .. } if changes.contains(change));
+    let wanted = waiting.iter_mut().filter(|(notice, _)| is_wanted(notice));
+    wanted.filter_map(|(notice, told)| told.insert(to).then(|| notice.clone())).collect()
+}
+
 impl ChangeListener for Notifier {
     fn step(&self, change: ChangeIx, step: Step, not_before: Micros) {
         let mut involved = self.shard_map.generators_of(&self.plan, change);
@@ -63,8 +74,11 @@ impl ChangeListener for Notifier {
         involved.insert(0);
         let mut waiting = self.waiting.lock();
         let notice = Notice::Change { change, step, at: self.clock.now().max(not_before) };
+        let earlier = &self.plan.change(change).after;
         for &generator in &involved {
-            self.hub.tell(generator as usize, Down::Notices(vec![notice.clone()]));
+            let mut news = take_untold(&mut waiting, earlier, generator);
+            news.push(notice.clone());
+            self.hub.tell(generator as usize, Down::Notices(news));
         }
         waiting.push((notice, involved));
     }
@@ -73,5 +87,20 @@ impl ChangeListener for Notifier {
         for generator in self.shard_map.generators_of_vm(&self.plan, vm) {
             self.hub.tell(generator as usize, Down::Notices(vec![notice.clone()]));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_generator_gets_what_it_lacks_of_earlier_changes_in_order_and_once() {
+        let notice = |change, step| Notice::Change { change, step, at: 0 };
+        let all = [notice(1, Step::Sent), notice(2, Step::Sent), notice(1, Step::Saved)];
+        let mut waiting = all.clone().map(|it| (it, BTreeSet::from([0])));
+        assert_eq!(take_untold(&mut waiting, &[1], 0), []);
+        assert_eq!(take_untold(&mut waiting, &[1], 5), [all[0].clone(), all[2].clone()]);
+        assert_eq!(take_untold(&mut waiting, &[1], 5), []);
     }
 }
