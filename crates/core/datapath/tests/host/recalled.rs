@@ -5,6 +5,8 @@ use meshgate_wire::peer::Message;
 
 use crate::{recovery::LONGEST_WAIT, world::*};
 
+const NAME_SERVER: &str = "203.0.113.9:53";
+
 const LOSSES: [fn(&mut World, ObjectRef); 2] = [
     |world, _| world.restart(0, Disk::Blank),
     |world, vm| {
@@ -222,6 +224,51 @@ fn a_host_that_has_lost_its_state_beside_a_dead_gateway_opens_a_flow_of_datagram
     keep_sending(&mut world, vm);
     let opens = world.connect(vm, SERVER, UDP).is_some();
     meshgate_testkit::expect_failure("new-udp-waits-beside-a-dead-gateway", || assert!(opens));
+}
+
+/// Sends a DNS query from that socket, and gives it as its server sees it.
+fn ask(world: &mut World, vm: ObjectRef, socket: &Packet) -> Option<Packet> {
+    let query = socket.clone().with_data(*b"id\x01\0\0\x01\0\0\0\0\0\0\x03org\0\0\x01\0\x01");
+    world.send(vm, &query).map(|(_, seen)| seen)
+}
+
+#[test]
+fn beside_a_dead_gateway_a_host_that_has_lost_its_state_opens_dns_queries_and_nothing_else() {
+    for (lose, gateway) in LOSSES.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let [answered, unanswered, new, opaque] =
+            [(); 4].map(|()| world.packet(vm, NAME_SERVER, Kind::Udp));
+        let old = [&answered, &unanswered].map(|it| ask(&mut world, vm, it).unwrap());
+        assert!(world.send(Party::Outside, &old[0].reply(Kind::Udp)).is_some());
+        world.gateways[gateway].is_dead = true;
+        lose(&mut world, vm);
+        keep_sending(&mut world, vm);
+
+        let seen = ask(&mut world, vm, &new).expect("a new query passes");
+        assert!(old.iter().all(|it| it.from != seen.from));
+        let (receiver, answer) = world.send(Party::Outside, &seen.reply(Kind::Udp)).unwrap();
+        assert_eq!((receiver, answer.to), (vm.into(), new.from));
+        assert_eq!(ask(&mut world, vm, &answered).map(|it| it.from), Some(old[0].from));
+        assert!(world.send(vm, &opaque.with_data(*b"a tunnel over the port of DNS")).is_none());
+    }
+}
+
+#[test]
+fn a_dns_query_waits_for_the_report_that_has_its_sockets_port() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let socket = world.packet(vm, NAME_SERVER, Kind::Udp);
+    let old = ask(&mut world, vm, &socket).unwrap();
+    world.gateways.iter_mut().for_each(|it| it.is_dead = true);
+    world.restart(0, Disk::Blank);
+    keep_sending(&mut world, vm);
+    assert!(ask(&mut world, vm, &socket).is_none());
+    world.gateways.iter_mut().for_each(|it| it.is_dead = false);
+    // A port that it had taken meanwhile would show now, before the next report.
+    assert!(ask(&mut world, vm, &socket).is_none_or(|it| it.from == old.from));
+    keep_sending(&mut world, vm);
+    assert_eq!(ask(&mut world, vm, &socket).map(|it| it.from), Some(old.from));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod arp;
 pub mod checksum;
+mod dns;
 mod ethernet;
 mod ip;
 mod ipv4;
