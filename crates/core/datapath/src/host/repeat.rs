@@ -229,7 +229,7 @@ pub fn recall(
                 .ok()
                 .is_none_or(|it| host.contact.check((&it, header), effects).is_some())
     };
-    if header.is_some_and(|it| is_cut_off(it, effects))
+    if header.map_or(host.absence.holds_packets(host.now), |it| is_cut_off(it, effects))
         || recovery::check_flow(host, local, (source, packet), &ct_state, effects).is_some()
         || is_for_member
             && host.balancer.check_lease(host, (port, tenant), &ct_state, effects).is_some()

@@ -215,3 +215,54 @@ fn no_order_of_late_packets_gets_a_call_past_a_deleted_rule_at_a_stale_host() {
     }
     assert!(delivered_before > 400, "only {delivered_before} packets arrived at all");
 }
+
+/// Two VMs with a connection. The first one's host has stood still for 5 s, and has missed a revocation that does not concern them.
+fn woken_below_the_floor() -> (World, Connection) {
+    let mut world = World::new();
+    let (woken, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let connection = world.connect(woken, "10.0.0.6:7", TCP).unwrap();
+    let rule = world.edit(|cloud| cloud.add(0, Object::Rule(Rule::default())));
+    world.wait(1_000);
+    world.cut(0, true);
+    world.hosts[0].pause();
+    world.edit(|cloud| cloud.delete(rule));
+    world.wait(5_000);
+    world.hosts[0].resume(world.now);
+    (world, connection)
+}
+
+#[test]
+fn a_host_that_wakes_below_the_floor_loses_no_packet_while_it_catches_up() {
+    for is_sender in [true, false] {
+        let (mut world, Connection { client, server, request, response }) = woken_below_the_floor();
+        let (from, to, packet) =
+            if is_sender { (client, server, request) } else { (server, client, response) };
+        assert_eq!(world.send(from, &packet), None, "{is_sender}");
+        world.wait(300);
+        world.cut(0, false);
+        for _ in 0..2 {
+            world.wait(5);
+            world.hosts[0].confirm(world.now);
+        }
+        assert_eq!(world.arrival().map(|it| it.0), Some(to), "{is_sender}");
+    }
+}
+
+#[test]
+fn a_host_that_wakes_without_a_control_plane_sends_its_packets_after_half_a_second() {
+    let mut world = World::new();
+    let (woken, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let connection = world.connect(woken, "10.0.0.6:7", TCP).unwrap();
+    world.wait(1_000);
+    world.store_down = true;
+    world.hosts[0].pause();
+    world.wait(5_000);
+    world.hosts[0].resume(world.now);
+    assert!(!world.client_speaks(&connection));
+    world.wait(500);
+    assert_eq!(world.arrival().map(|it| it.0), Some(connection.server));
+    for _ in 0..3 {
+        assert!(world.works(&connection));
+        world.wait(5_000);
+    }
+}

@@ -24,7 +24,7 @@ const HOST: &[&str] = &[
     "apply review",
     "output discovery broadcast trunks firewall_log",
     "burst verdict source_guard",
-    "contact context floor addresses bridge metering neighbours qos renewal",
+    "absence contact context floor addresses bridge metering neighbours qos renewal",
     "local sightings",
     "balancer",
     "cuts resets stage",

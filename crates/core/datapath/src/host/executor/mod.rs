@@ -30,6 +30,7 @@ macro_rules! stage {
     ($executor:ident) => {
         crate::host::stage::StageView {
             host: view!($executor),
+            absence: &$executor.absence,
             contact: &$executor.contact,
             gateways: &$executor.gateways,
             queues: &$executor.queues,
@@ -60,6 +61,7 @@ mod updates;
 use meshgate_wire::tunnel::Peers;
 
 use super::{
+    absence::Absence,
     addresses::Addresses,
     ahead::Ahead,
     apply::Waiting,
@@ -119,6 +121,7 @@ pub struct Executor {
     pub addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
+    pub absence: Absence,
     contact: Contact,
     resets: Resets,
     pub qos: Qos,
@@ -165,6 +168,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
+            absence: Absence::default(),
             contact: Contact::default(),
             resets: Resets::new(seed),
             qos: Qos::default(),

@@ -18,6 +18,8 @@ enum Timer {
     Ports,
     /// The ports that wait to ask a gateway.
     Turns,
+    /// The relay's silence, and the end of a hold after the host's own pause.
+    Absence,
     /// The next request for a proof that the config is current.
     Confirmation,
     VirtualIps,
@@ -37,9 +39,10 @@ enum Timer {
 
 impl Timer {
     /// Those that are due together fire in this order.
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Ports,
         Self::Turns,
+        Self::Absence,
         Self::Confirmation,
         Self::VirtualIps,
         Self::Copies,
@@ -74,6 +77,7 @@ impl Executor {
         match timer {
             Timer::Ports => self.ports_due,
             Timer::Turns => self.turns.due(),
+            Timer::Absence => self.absence.due(),
             Timer::Confirmation => self.config.freshness.due(),
             Timer::VirtualIps => self.addresses.due(),
             Timer::Copies => self.replicator.due(),
@@ -93,6 +97,10 @@ impl Executor {
                 self.reconcile_all(sink);
             }
             Timer::Turns => self.offer_turns(sink),
+            Timer::Absence => match self.absence.on_timer(self.now) {
+                true => self.queues.retry_waiting_for(Wait::Config),
+                false => self.hurry_after_absence(self.now),
+            },
             Timer::Confirmation => self.ask_for_confirmation(sink),
             Timer::VirtualIps => self.with_addresses(sink, Addresses::on_timer),
             Timer::Copies => {
@@ -113,6 +121,15 @@ impl Executor {
                     self.output.probe(&self.config, gateway, sink);
                 }
             }
+        }
+    }
+
+    /// Call it after each batch too, since a request is lost with its stream. Only one that names a tenant is answered at once.
+    pub fn hurry_after_absence(&mut self, now: Time) {
+        if self.absence.awaits_confirmation(now)
+            && let Some(&tenant) = self.config.tenants.keys().next()
+        {
+            self.config.freshness.hurry(tenant, now);
         }
     }
 
