@@ -63,3 +63,21 @@ On many machines, with other changes too, the last host had an edit after 68 ms 
 A relay takes 8 ms for its 500 sends, one system call each. From 90% of the hosts to the last is still 60% of an edit's time.
 A stall that ends just as a timer is due does not make that late, and so is not excused.
 An agent whose own link is held up while its timers run on time cannot tell that from dead relays and filtered UDP, so it still races streams after 1.7 s.
+
+## A first stall
+
+Relays [learnt to call after 40 ms](quick-elections.md), unless the peer had lately been late. On 150 machines that lose cores, that gave 1,600 to 3,600 moves in a run with no fault: three to seven times all the agents of one relay.
+
+**Until it ends, a stall is a freeze.** If a frozen relay may cost a change only 150 ms, each agent that needs the change must get it elsewhere by then, whether or not the relay wakes later.
+So a design can only spare the stalls that are shorter than that, or the agents that need nothing, or make the detour cheaper than a move.
+
+| option | why not |
+|---|---|
+| Another relay lends the missing changes, and the agent stays | It must learn what the agent holds, which is the hello that a move over a standby stream consists of. Only the way home would be saved, and that is spread over seconds. |
+| Call only the agents that a missing change concerns | Ten edits a second concern most hosts, so a stall of 200 ms would still call most of them six times in ten. A host that waits for a port's place would need a second way to leave. |
+| Give every silent peer all the time that a change can spare | In a lost zone the election comes first, and the two together would pass 300 ms. |
+| **Give that time to a peer that falls silent alone** | Chosen. It gets 100 ms. Peers that fall silent together still get 40. |
+
+In memory, a steady relay's first stall of 100 ms moves nobody, where one of 60 ms moved all its agents. A frozen one is left within 130 ms, where that took 70.
+STALLS
+It has not run on many machines. Stalls of over 110 ms still move a relay's agents, and by the argument above they must.

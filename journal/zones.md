@@ -67,3 +67,46 @@ a flow that only the dead gateway saw looks like one that opens now. These ways 
 | DNS alone opens at once, from the fresh range. | A query that is repeated after the loss leaves by a second port. Resolvers do not mind, but promise 3 forbids it. |
 
 The first is the one to build, for clouds with three zones or more.
+
+## What the run on 150 machines had found
+
+**The floating IPs that took 3 s were the benchmark's.** The first guess, a wait for the lost gateways, was wrong: on one machine 273 such changes took 75 ms at most.
+The two slowest on 150 machines were 3,036 and 3,234 ms, which is a write's time, 3,001 ms and a round trip. That is when a prober makes its last check.
+A relaunched VM's floating IP is claimed just after its boot. The prober's machine heard of the claim at once, but of the boot only with the next batch, up to 100 ms later.
+Without a VM the claim looked undone, so the prober stopped until that check. A machine now gets the notices of the changes that a change waits for, along with it.
+This comes from reading the code and those figures. Two machines on one loopback did not show it, since the first gets every notice at once and also ran the outside.
+
+**Connections failed because of what a host did in its first moments awake.** All five printed failures began 3.0 s before the zone woke, within 40 ms. A guest sends again after 3.0 and 6.2 s, and then gives up.
+So these had lost their fifth try at the waking, and had one left. Thirty hosts, whose zone woke four times under 6,000 connections a second, broke two connections in that way. There were two causes:
+
+| a host that has just woken | lost the packet because | now |
+|---|---|---|
+| sends | It was below its peers' floor, and they dropped what it sent. | It holds its guests' packets until the store has confirmed its config, for 500 ms at most. |
+| receives | It held a packet for 200 ms, and needed longer to catch up, since its relay had been frozen too. | It holds such a packet for 900 ms. |
+
+A host knows that it has stood still because it finds its relay's silence over 500 ms late. One that runs through an outage of the control plane finds it on time, and holds nothing.
+The price is half a second more for a host that wakes in such an outage. **Why the sixth try failed too on 150 machines is not known.** No small run lost it.
+
+**An address that changes tenants must wait for the lost gateways.** A lost zone may only be cut off. Its gateways then still draw the address from their border router, and its hosts still run the former owner's VM.
+Nobody else can tell that from a dead zone. Nor can those gateways stop by themselves, because they see what they would see in an outage of the store, which promise 5 has them outlast.
+So the claim gets 409 until they are back or retired. The workload moves addresses again: the release and a move within a tenant must be quick, and the claim is timed from its last 409.
+A lost zone's VMs still open no connection, as their machines stand still too. `restarts` and `slow-hosts` have agents that fail under running guests.
+
+## DNS beside a dead gateway
+
+**No record can let every new flow open there.** The first option above was to be built, but it breaks promise 5: a zone that is cut off has no store majority, and must go on opening flows.
+Let it do so, and take two histories. In one, a host and a gateway die at once, and the host returns with an empty disk after 4 s. In the other, both are cut off for those 4 s, a stream opens through that gateway, and then the same happens.
+Every living node has seen the same, and the guest's next datagram is the same. In the second history, a translation for it breaks promise 3. So `workloads/lost-tables.toml` cannot pass while both promises hold.
+The store could record that a zone goes on alone. That would leave only a zone without the store to stop, and was not built.
+
+What does help is that some datagrams show what they are. A DNS query begins an exchange, as a SYN does, and its server keeps nothing about the port that the last one came from.
+So a well-formed query now opens a flow from the fresh range, once the living gateways have reported. The earlier objection was a query that is repeated from a second port. To make that rare, a second gateway now records every flow
+from its first answer, where DNS and NTP had been left out until their second exchange. That costs one message for each such exchange. A socket still gets a second port if no living gateway knows it, as a repeated SYN does.
+A rule by port alone was not taken, since VPNs use port 53 too.
+
+The benchmark's short exchanges over UDP had gone to port 53 with a payload that was no query. They now begin with DNS's header and a question. Its standing ones do not, and the oracle is unchanged.
+
+| `lost-tables`, one run each | failed connections |
+|---|---|
+| before | BEFORE |
+| now | 14: pings, and streams that were opened anew; no query |
