@@ -104,7 +104,10 @@ impl Script<'_> {
         let count = self.floating.len();
         let drawn: Vec<_> =
             (0..DRAWS.min(count * 4)).map(|_| self.random.random_range(0..count)).collect();
-        let (holder, _) = drawn.into_iter().map(|floating| self.floating[floating]).max_by_key(
+        let is_up = |&(holder, _): &(VmIx, _)| {
+            !self.vms[holder as usize].host.is_some_and(|it| self.is_lost(it))
+        };
+        let (holder, _) = drawn.into_iter().map(|it| self.floating[it]).filter(is_up).max_by_key(
             |&(holder, latest)| {
                 (self.plan.vm(holder).tenant != self.plan.vm(heir).tenant, self.has_rested(latest))
             },
