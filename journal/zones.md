@@ -108,5 +108,5 @@ The benchmark's short exchanges over UDP had gone to port 53 with a payload that
 
 | `lost-tables`, one run each | failed connections |
 |---|---|
-| before | BEFORE |
+| before | 170 |
 | now | 14: pings, and streams that were opened anew; no query |
