@@ -61,7 +61,7 @@ impl Forwarding {
             IpHeader { source, destination, protocol, ttl: TTL }
                 .write(&mut packet, &[&header, &trap.token]);
             // A probe that the device refuses is lost, as a tenant's packet would be.
-            let _ = self.tun.write(&[IoSlice::new(&packet)]);
+            let _ = self.tun.medium.write(&[IoSlice::new(&packet)]);
         }
         (misses >= MISSES_ALLOWED).then(|| {
             format!("the machine's firewall forwards nothing from {source} to the outside (such as to {destination})")
