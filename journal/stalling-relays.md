@@ -79,5 +79,4 @@ So a design can only spare the stalls that are shorter than that, or the agents 
 | **Give that time to a peer that falls silent alone** | Chosen. It gets 100 ms. Peers that fall silent together still get 40. |
 
 In memory, a steady relay's first stall of 100 ms moves nobody, where one of 60 ms moved all its agents. A frozen one is left within 130 ms, where that took 70.
-STALLS
-It has not run on many machines. Stalls of over 110 ms still move a relay's agents, and by the argument above they must.
+It has not been timed on real processes by itself, nor run on many machines. Stalls of over 110 ms still move a relay's agents, and by the argument above they must.

@@ -85,11 +85,13 @@ So these had lost their fifth try at the waking, and had one left. Thirty hosts,
 | receives | It held a packet for 200 ms, and needed longer to catch up, since its relay had been frozen too. | It holds such a packet for 900 ms. |
 
 A host knows that it has stood still because it finds its relay's silence over 500 ms late. One that runs through an outage of the control plane finds it on time, and holds nothing.
+In one run each of those thirty hosts, the packets that were dropped as `below_floor` fell from 247 to 0, and those as `lacks_change` from 769 to 317. The second run had half the traffic, a debug build and a machine at a load of 140.
+**It still broke one connection,** whose last try came 140 ms after the waking. That was not traced.
 The price is half a second more for a host that wakes in such an outage. **Why the sixth try failed too on 150 machines is not known.** No small run lost it.
 
 **An address that changes tenants must wait for the lost gateways.** A lost zone may only be cut off. Its gateways then still draw the address from their border router, and its hosts still run the former owner's VM.
 Nobody else can tell that from a dead zone. Nor can those gateways stop by themselves, because they see what they would see in an outage of the store, which promise 5 has them outlast.
-So the claim gets 409 until they are back or retired. The workload moves addresses again: the release and a move within a tenant must be quick, and the claim is timed from its last 409.
+So the claim gets 409 until they are back or retired. The workload moves addresses again: the release and a move within a tenant must be quick, and the claim is timed from its last 409. A move that follows such a claim of the same address waits for it, and one took 2.7 s so.
 A lost zone's VMs still open no connection, as their machines stand still too. `restarts` and `slow-hosts` have agents that fail under running guests.
 
 ## DNS beside a dead gateway
