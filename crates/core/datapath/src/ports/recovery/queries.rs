@@ -16,7 +16,7 @@ use crate::{
 const FIRST_RETRY: Millis = Millis(20);
 const LAST_RETRY: Millis = Millis(1_000);
 
-/// A gateway that has not reported in this time may be dead. It has been asked four times by then.
+/// A gateway that has not reported in this time may be dead.
 const PATIENCE: Millis = Millis(250);
 
 /// The most reported flows that are kept until the other gateways have answered.
