@@ -77,9 +77,7 @@ impl LatePackets {
             sum += it.0;
             sum >= total - total / 5
         });
-        let least = last
-            .filter(|_| total >= LEAST_SAMPLES && crate::spike!("SP_CULP", 1.0) > 0.0)
-            .map(|it| counts[it].0);
+        let least = last.filter(|_| total >= LEAST_SAMPLES).map(|it| counts[it].0);
         // A tenant that has nearly as many is no bystander.
         let named = counts.iter().take_while(|it| least.is_some_and(|least| it.0 > least / 2));
         let named = SmallVec::from_iter(named.map(|it| it.1));

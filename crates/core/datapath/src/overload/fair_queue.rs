@@ -75,13 +75,6 @@ impl<T> FairQueue<T> {
         self.way(owner, way).map_or(0, |it| it.bytes)
     }
 
-    /// Whether a packet would be the first of its lane.
-    pub fn is_idle(&self, Place { owner, way, lane }: Place) -> bool {
-        self.way(owner, way)
-            .and_then(|it| it.queue.members.get(&lane))
-            .is_none_or(|it| it.bytes == 0)
-    }
-
     /// Whether one more packet may wait there.
     pub fn has_room(&self, Place { owner, way, lane }: Place) -> bool {
         let tenant = self.tenants.members.get(&owner.tenant).map_or(0, |it| it.bytes);
@@ -160,15 +153,7 @@ impl<T> FairQueue<T> {
 }
 
 fn weighted(cost: Duration, lane: Lane) -> Duration {
-    if is_known(lane) {
-        cost
-    } else {
-        cost * if matches!(lane, Lane::Strangers(_)) {
-            crate::spike!("SP_STRANGE", 8.0) as u32
-        } else {
-            UNKNOWN_COST
-        }
-    }
+    if is_known(lane) { cost } else { cost * UNKNOWN_COST }
 }
 
 fn is_known(lane: Lane) -> bool {

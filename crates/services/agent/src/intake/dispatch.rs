@@ -372,8 +372,7 @@ impl Scheduler {
     #[inline(never)]
     fn enqueue<R: Role>(&mut self, packet: &Packet, place: Place) {
         let mut copy = packet.tail.and_then(|_| self.spare_buffers.pop()).unwrap_or_default();
-        let mut kept = packet.keep(&mut copy);
-        kept.is_first = self.queue.is_idle(place);
+        let kept = packet.keep(&mut copy);
         // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
         let is_spread =
             !R::HAS_VMS && matches!(packet.origin, Origin::Device(_)) && !kept.is_burst();
@@ -417,22 +416,6 @@ impl Scheduler {
                 turn.now = clock::now();
                 chargeable(turn.now - began, outputs)
             });
-            if let Some(Queued { context: (place, kept), .. }) = &last
-                && meshgate_datapath::spike!("SP_SPARSE", 0.0) > 0.0
-                && let arrival = kept.arrival(turn)
-                && Load::is_late(arrival)
-            {
-                self.since_sample = (self.since_sample + 1) % SAMPLE_GAP;
-                if self.since_sample == 0 {
-                    datapath.role.load().note_late(place.owner.tenant, turn.now);
-                }
-                if kept.is_first
-                    && !matches!(place.lane, Lane::New(_))
-                    && self.oldest.is_none_or(|it| it.waited < arrival.waited)
-                {
-                    self.oldest = Some(arrival);
-                }
-            }
             if let Some(Queued { context: waiting, .. }) = &last
                 && is_overdue(waiting, &datapath.role, turn)
             {

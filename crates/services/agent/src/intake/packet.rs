@@ -33,7 +33,6 @@ pub struct Packet<'a> {
 
 /// What is kept with the copy of a packet that waits. In that copy, the data of a burst's tail follows its head.
 pub struct Kept {
-    pub is_first: bool,
     origin: Origin,
     came: Duration,
     doubt: Duration,
@@ -111,7 +110,7 @@ impl<'a> Packet<'a> {
             .iter()
             .chain(data.unwrap_or_default())
             .for_each(|it| copy.extend_from_slice(it));
-        Kept { is_first: false, origin, came, doubt, burst: burst.copied().map(Box::new) }
+        Kept { origin, came, doubt, burst: burst.copied().map(Box::new) }
     }
 
     /// The head has not left with its tail, so each segment needs a verdict of its own.
@@ -135,13 +134,7 @@ impl Kept {
         turn: Duration,
         burst: Option<Box<Burst>>,
     ) -> Self {
-        Self {
-            is_first: false,
-            origin: Origin::Delayed(delayed),
-            came: turn,
-            doubt: Duration::ZERO,
-            burst,
-        }
+        Self { origin: Origin::Delayed(delayed), came: turn, doubt: Duration::ZERO, burst }
     }
 
     pub fn is_burst(&self) -> bool {
