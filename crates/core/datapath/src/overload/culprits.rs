@@ -11,9 +11,11 @@ use smallvec::SmallVec;
 /// So many tenants are named at most, and only if they have four fifths of the late packets together.
 const MAX_NAMED: usize = 4;
 
-/// The counts are halved this often, and fewer than so many show nothing.
+/// The counts are halved this often.
 const HALF_LIFE: Duration = Duration::from_millis(200);
-const LEAST_SAMPLES: u32 = 32;
+
+/// That is about 4,000 packets a second. An agent that is late with fewer lacks its core for another reason than a flood.
+const LEAST_SAMPLES: u32 = 256;
 
 /// After this long without a late packet, all is forgotten.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -106,7 +108,7 @@ mod tests {
         assert_eq!(shed(&[5, 1_000, 50, 50]), [1]);
         assert_eq!(shed(&[400, 20, 500, 20, 450]), [0, 2, 4]);
         assert_eq!(shed(&[20; 30]).len(), 30);
-        assert_eq!(shed(&[3, 0]).len(), 2, "too few to tell");
+        assert_eq!(shed(&[30, 0]).len(), 2, "too few to tell");
         assert!(Culprits::from_bytes(&[]).include(TenantId(7)), "release 0.4.0 names nobody");
     }
 }

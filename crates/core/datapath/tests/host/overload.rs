@@ -398,7 +398,7 @@ fn a_starved_agent_has_only_the_tenant_shed_whose_packets_starve_it() {
             world.wait(50);
             keep_busy(&mut world);
             for_each_load(&mut world, |load, now| {
-                (0..50).for_each(|n| load.note_late(if n < 5 { green } else { red }.tenant, now))
+                (0..100).for_each(|n| load.note_late(if n < 5 { green } else { red }.tenant, now))
             });
             let oldest = Arrival::after(95 * MS, world.now);
             match is_gateway {
