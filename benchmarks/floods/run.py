@@ -3,8 +3,8 @@
 
 Red has two VMs behind a load balancer. The first has a floating IP, and the second a forwarded port. Green has a VM beside the first.
 The flood goes to another port than the calls, so that it does not overflow their server's socket.
-It fails if over a tenth of any kind of call does, or if an open connection is silent for 3 s. New calls that go the flood's own way
-with its protocol are shown and not judged, since nothing tells them from it. --rate 0 is the control.
+It fails if over a tenth of any kind of call does, or if an open connection is silent for 3 s. Two kinds are only shown, and must
+recover with the flood's end: new calls with its protocol by its way in, and all calls that need a VM which itself floods. --rate 0 is the control.
 
 Run it as root from the project's root, after `make programs`. Everything happens in private namespaces.
 """
@@ -30,16 +30,16 @@ KINDS = ("open TCP", "open UDP", "new TCP", "new UDP")
 
 # The calls that go each flood's way.
 SAME_WAY = {
-    "floating-ip": ("to the floating IP", "to the balancer"),
-    "balancer": ("to the balancer", "to the floating IP", "to the forwarded port"),
-    "forward": ("to the forwarded port", "to the balancer"),
-    "neighbour": ("to the floating IP", "to the balancer", "from Red's second VM"),
-    "outside": ("from Red's second VM",),
+    "floating-ip": "to the floating IP",
+    "balancer": "to the balancer",
+    "forward": "to the forwarded port",
 }
+FROM_VM = ("neighbour", "outside")
+NEED_SECOND_VM = ("to the balancer", "to the forwarded port", "from Red's second VM")
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("kind", choices=["syn", "ack", "udp", "ping"])
-parser.add_argument("target", choices=list(SAME_WAY), help="Red's second VM floods its `neighbour`, and the `outside` through source NAT")
+parser.add_argument("target", choices=[*SAME_WAY, *FROM_VM], help="Red's second VM floods its `neighbour`, and the `outside` through source NAT")
 parser.add_argument("--rate", type=int, default=100_000, help="packets a second")
 parser.add_argument("--tuples", type=int, default=0, help="how many flows the flood has; by default each packet is of a new one")
 parser.add_argument("--seconds", type=int, default=10)
@@ -97,7 +97,7 @@ def judge(name: str, calls: list[tuple[float, float | None]], began: float, ende
     lost, tried = sum(at <= ended for at in failed), sum(began < at <= ended for at, _ in calls)
     line = f"{name}: {lost} of {tried} failed during the flood, and the last {failed[-1] - ended:+.1f} s from its end"
     protocol = {"udp": "UDP", "ping": "ICMP"}.get(options.kind, "TCP")
-    is_like_flood = name in (f"new {protocol} {way}" for way in SAME_WAY[options.target])
+    is_like_flood = name.endswith(NEED_SECOND_VM) if options.target in FROM_VM else name == f"new {protocol} {SAME_WAY[options.target]}"
     return (failed[-1] > ended + 1 if is_like_flood else len(failed) > tried / 10), line
 
 
@@ -128,7 +128,7 @@ def case() -> tuple[bool, str]:
 
     before = {name: (common.metrics(it.cloud, name), common.usage(it.cloud, name)[0]) for name in it.cloud.agents}
     aims = {"floating-ip": FLOATING, "balancer": BALANCER, "forward": FORWARDED, "neighbour": first.ip, "outside": cloud.OTHER_SERVER}
-    ns, own = (second.ns, second.ip) if options.target in ("neighbour", "outside") else ("outside", "")
+    ns, own = (second.ns, second.ip) if options.target in FROM_VM else ("outside", "")
     flood = f"{options.kind} {aims[options.target]} {FLOODED} {options.rate} {options.seconds} {options.tuples} {own}"
     began, rate = time.time(), linux.sh(f"taskset -c {core} /run/flood {flood}", ns)
     ended = time.time()

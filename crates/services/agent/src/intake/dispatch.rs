@@ -51,8 +51,10 @@ const SERVICE_TIME: Duration = Duration::from_micros(250);
 /// One in so many packets and bursts is sampled, to see whose work a worker does, and whose packets are late.
 const SAMPLE_GAP: u8 = 7;
 
-/// A turn that has read so many packets has found a queue in the kernel, which all tenants share.
+/// A turn that has read so many packets has found a queue in the kernel, which all tenants share. One that
+/// lasts for so many turns is no stall's, and may overflow.
 const CROWDED_PACKETS: usize = 512;
+const CROWDED_TURNS: u32 = 8;
 
 /// How many buffers of bursts are kept. The allocator would give their pages back to the kernel each time.
 const SPARE_BUFFERS: usize = 32;
@@ -75,8 +77,8 @@ pub struct Dispatcher {
 struct Scheduler {
     queue: FairQueue<(Place, Kept)>,
     sorter: Sorter,
-    /// How many packets this turn has tried to queue.
-    sorted: usize,
+    /// How many turns in a row have been [crowded](CROWDED_PACKETS).
+    crowded_turns: u32,
     /// How many the agent has in use.
     workers: usize,
     /// [`DIRECT_TIME`] has passed in this turn.
@@ -234,8 +236,9 @@ impl Dispatcher {
             self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
             result
         });
-        (self.scheduler.is_long, self.scheduler.sorted) = (false, 0);
-        self.pause_at = PACKETS_PER_PAUSE;
+        let crowded = &mut self.scheduler.crowded_turns;
+        *crowded = if self.count >= CROWDED_PACKETS { crowded.saturating_add(1) } else { 0 };
+        (self.scheduler.is_long, self.pause_at) = (false, PACKETS_PER_PAUSE);
         (mem::take(&mut self.count), result)
     }
 
@@ -358,12 +361,11 @@ impl Scheduler {
         let (owner, role) = (packet.owner(&datapath.role), &mut datapath.role);
         let (way, clue) = role.sort(&packet.origin, owner, packet.bytes);
         let place = Place { owner, way, lane: self.sorter.lane(clue) };
-        self.sorted += packet.count();
         if self.queue.has_room(place) {
             return Some(place);
         }
         role.read_losses().queue_full += packet.count() as u64;
-        if self.sorted > CROWDED_PACKETS {
+        if self.crowded_turns >= CROWDED_TURNS {
             role.note_refusal(&packet.origin, packet.bytes);
         }
         None

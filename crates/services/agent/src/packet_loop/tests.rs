@@ -8,13 +8,12 @@ use meshgate_datapath::{
     overload::{Authenticated, Clue, Load, Way},
 };
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
-use meshgate_wire::tunnel::Header;
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     digest::Digests,
     offload::Framing,
     stream::Update,
-    tunnel::{PacketKey, Sealed},
+    tunnel::{Header, Kind, PacketKey, Sealed},
 };
 
 use super::*;
@@ -150,6 +149,26 @@ fn a_flooded_ports_overdue_packets_are_dropped_together_and_its_fresh_one_passes
         assert!(role.received.len() < 20 && role.received.ends_with(&[1]));
         assert_eq!(role.losses.overdue + role.received.len() as u64, 10_000);
     });
+}
+
+#[test]
+fn a_tenants_message_takes_its_turn_behind_a_queue_and_the_fleets_does_not() {
+    let (_, _, worker) = start();
+    worker.lock().role.cost = Duration::from_millis(1);
+    let (mut access, mut dispatcher) = (Access::new(&worker, None), Dispatcher::new(1));
+    while dispatcher.queue().is_empty() {
+        dispatcher.take(Packet::new(Origin::Device(0), &mut [0], Duration::MAX), &mut access);
+    }
+    let kinds =
+        [(Kind::State, TenantId(7)), (Kind::State, TenantId::FLEET), (Kind::Probe, TenantId(7))];
+    let is_decided_at_once = kinds.map(|(kind, tenant)| {
+        let header = Header { kind, tenant, ..Header::default() };
+        let mut datagram = meshgate_testkit::seal(&header, HostId(1), false, &[]);
+        let origin = Origin::Tunnel(([127, 0, 0, 1], 1).into());
+        dispatcher.take_control(Packet::new(origin, &mut datagram, Duration::MAX), &mut access);
+        access.with(|it, _| it.role.received.ends_with(&datagram))
+    });
+    assert_eq!(is_decided_at_once, [false, true, true]);
 }
 
 #[test]
