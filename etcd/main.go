@@ -2,7 +2,8 @@
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 // It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
 // when that is a copy (copies.go), takes part in reads of one round trip (reads.go), keeps a tenant's transactions
-// in order (order.go), lists the whole store cheaply (listing.go), and tells clients of an election (terms.go).
+// in order (order.go), lists the whole store cheaply (listing.go), tells clients of an election (terms.go), and ends its
+// probation without a restart (probation.go).
 package main
 
 import (
@@ -70,7 +71,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	failed := make(chan error, 3)
+	failed := make(chan error, 4)
 	raft := http.Server{
 		Handler:     markCopies(etcd.Server, etcdhttp.NewPeerHandler(cfg.GetLogger(), etcd.Server)),
 		ReadTimeout: 5 * time.Minute,
@@ -94,6 +95,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	openPublicPortOnSignal(server, failed)
 	go func() {
 		if err := server.Serve(clients); err != nil {
 			failed <- err

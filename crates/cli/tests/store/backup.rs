@@ -214,7 +214,7 @@ async fn a_member_that_is_forced_to_start_alone_serves_nobody_in_the_old_epoch()
         assert!(connected.is_err(), "it takes clients before the store is closed");
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
-    assert!(!members.log(0).contains("has the same database"), "it restarts its etcd meanwhile");
+    assert!(!members.log(0).contains("has the same database"), "its probation ends meanwhile");
     std::fs::rename(&aside, &order).unwrap();
     eventually("it serves", async || {
         let revision = writer.store.revision().await;

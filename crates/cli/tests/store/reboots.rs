@@ -458,7 +458,29 @@ async fn a_member_takes_no_client_until_its_database_has_been_compared() {
     writer.check().await;
 }
 
-/// Probation ends with a restart, which goes ahead without a guard, as some members can never write one.
+/// Each start of etcd reads its whole database, while the cloud waits.
+#[tokio::test]
+async fn after_a_power_cut_each_member_starts_etcd_once() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(3).await;
+    members.all().for_each(|member| members.power_off(member));
+    members.start_all().await;
+    writer.check().await;
+    for log in members.all().map(|member| members.log(member)) {
+        let (_, after) = log.split_once("another member has the same database").unwrap();
+        assert!(!after.contains("starting etcd"), "{log}");
+    }
+}
+
+/// For the only member that runs, whose guard's writer is frozen. Its supervisor then waits for that.
+async fn kill_etcd(members: &Members, member: usize) {
+    kill_process(members.etcd_pid(member), Signal::KILL).unwrap();
+    let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
+    eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
+}
+
+/// etcd ends as soon as its probation has, and the disk goes back before it starts again.
 async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.copy_disk(B);
@@ -477,8 +499,7 @@ async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
     drop(held);
     members.says(B, "another member has the same database").await;
     members.kill(A);
-    let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
-    eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
+    kill_etcd(&members, B).await;
     members.roll_etcd_back(B);
     kill_process(guard_writer, to_guard_writer).unwrap();
     members.start(C);
@@ -522,8 +543,7 @@ async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal, roll_ba
     members.signal(B, Signal::CONT);
     members.says(B, "another member has the same database").await;
     members.kill(A);
-    let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
-    eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
+    kill_etcd(&members, B).await;
     let databases = ["copy-1", "data-1"].map(|it| members.path(it).join("etcd/member/snap/db"));
     std::fs::copy(&databases[0], &databases[1]).unwrap();
     kill_process(guard_writer, signal).unwrap();
@@ -589,9 +609,10 @@ async fn a_member_that_can_never_write_a_guard_gets_out_of_probation() {
     members.says(B, "meshgate force-start").await;
     assert!(members.vouch(B, &[]).await.status.success());
     members.serving(&[A, B]).await;
-    assert!(members.log(B).contains("no rollback guard"));
     writer.save(1).await;
     writer.check().await;
+    kill_process(members.etcd_pid(B), Signal::KILL).unwrap();
+    members.says(B, "no rollback guard").await;
 }
 
 /// etcd deletes old segments, so in time the record that the gate looks for is gone from a good disk.

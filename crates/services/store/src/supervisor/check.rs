@@ -2,7 +2,7 @@
 //!
 //! etcd has checksums in its log, but none in its database. So a member whose database the rollback
 //! guard cannot vouch for starts on *probation*: it votes, but takes clients only on a port that
-//! nobody but its supervisor knows. Once another member agrees with it, it starts again in public.
+//! nobody but its supervisor knows. Once another member agrees with it, it opens its public port.
 //! A member that serves is compared from time to time.
 //!
 //! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
@@ -11,15 +11,16 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future::join_all;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
 use super::End;
 use super::arbiter::{Wrong, who_is_wrong};
-use super::decision::{Report, Stage, majority};
+use super::decision::majority;
 use super::epochs::pending_start;
-use super::peers::Ask;
 use super::rejoin::count_voters;
 use super::state::Supervisor;
 use super::vote::{Answer, Verdict, Vote, judge, poll};
@@ -36,18 +37,15 @@ const INTERVAL_PER_MIB: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(300);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long the end of probation waits for members that are starting or stopping, and for each one's report.
-const TIME_FOR_OTHERS: Duration = Duration::from_millis(1500);
-const TIME_FOR_TURN: Duration = Duration::from_secs(5);
-const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
-/// It then leaves the others this long to compare too, as they may have no majority once it has stopped.
-const TIME_TO_COMPARE: Duration = Duration::from_millis(150);
+/// For etcd to open its public port.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+const OPENING_PAUSE: Duration = Duration::from_millis(5);
 const PAGE_KEYS: u64 = 10_000;
 
-/// Returns when probation is over, or the database has proved to be damaged.
-pub(super) async fn check(supervisor: &Supervisor) -> End {
-    let on_probation = supervisor.is_on_probation();
+/// Ends the probation of this `etcd`, if it has one. Returns once it must be stopped, as when its database is damaged.
+pub(super) async fn check(supervisor: &Supervisor, etcd: Option<Pid>) -> End {
     loop {
+        let on_probation = supervisor.is_on_probation();
         // Not the size of the file, which grows by 16 MiB at once.
         let used_bytes = supervisor.status.borrow().as_ref().map_or(0, |it| it.used_bytes);
         let mib = u32::try_from(used_bytes >> 20).unwrap_or(u32::MAX);
@@ -65,10 +63,11 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
         *supervisor.is_disputed.lock() = verdict == Verdict::Disputed;
         match verdict {
             Verdict::Sound if on_probation && !is_being_forced(supervisor) => {
-                wait_while(is_starting, || others(supervisor)).await;
-                sleep(TIME_TO_COMPARE).await;
-                await_turn(supervisor).await;
-                return End::Checked;
+                tracing::info!("another member has the same database");
+                if let Err(error) = end_probation(supervisor, etcd).await {
+                    tracing::warn!("cannot end the probation: {error:#}");
+                    return End::Restart;
+                }
             }
             Verdict::Damaged => return End::Damaged,
             Verdict::Disputed => {
@@ -88,67 +87,19 @@ fn is_being_forced(supervisor: &Supervisor) -> bool {
     pending_start(supervisor).is_some() || supervisor.data.lock().must_start_alone()
 }
 
-/// A starting etcd proposes its own address once, and takes no client until that is saved. If its leader
-/// ends just then, it waits over 6 s before it tries again. So probation does not end under such a member.
-fn is_starting(report: &Report) -> bool {
-    matches!(report.stage, Stage::Waiting | Stage::Started)
-}
-
-/// Nor does a member start again under one that is about to stop, or is stopping.
-fn is_leaving(report: &Report) -> bool {
-    report.stage == Stage::Led && report.is_on_probation
-}
-
-/// For a member whose probation is over, and whose etcd has stopped.
-pub(super) async fn let_others_stop(supervisor: &Supervisor) {
+async fn end_probation(supervisor: &Supervisor, etcd: Option<Pid>) -> anyhow::Result<()> {
+    supervisor.data.lock().set_trial(None).context("cannot write to --dir")?;
+    kill_process(etcd.context("etcd has ended")?, Signal::USR1)?;
+    let opened = async {
+        while supervisor.connect(supervisor.config.local()).await.is_err() {
+            sleep(OPENING_PAUSE).await;
+        }
+    };
+    timeout(OPENING_TIMEOUT, opened).await.context(
+        "etcd has not opened its port; give --etcd the build that came with this release",
+    )?;
     *supervisor.private_address.lock() = None;
-    // Beside one that serves, the others wait for their turn.
-    if !others(supervisor).await.iter().any(|it| it.stage == Stage::Led && !it.is_on_probation) {
-        wait_while(is_leaving, || others(supervisor)).await;
-    }
-}
-
-async fn wait_while<F: Future<Output = Vec<Report>>>(
-    is_any: fn(&Report) -> bool,
-    reports: impl Fn() -> F,
-) {
-    let wait = async {
-        while reports().await.iter().any(is_any) {
-            sleep(RETRY_PAUSE).await;
-        }
-    };
-    let _ = timeout(TIME_FOR_OTHERS, wait).await;
-}
-
-/// The end of probation restarts etcd. Two that did so together could take a serving store's majority.
-async fn await_turn(supervisor: &Supervisor) {
-    let wait = async {
-        while must_wait_turn(supervisor.config.me, &reports(supervisor).await) {
-            sleep(RETRY_PAUSE).await;
-        }
-    };
-    let _ = timeout(TIME_FOR_TURN, wait).await;
-}
-
-/// `others` are in the order of the members, and the first `me` of them go first.
-fn must_wait_turn(me: usize, others: &[Option<Report>]) -> bool {
-    let all = || others.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
-    let led = || all().filter(|(_, it)| it.stage == Stage::Led);
-    let staying = led().filter(|&(at, it)| !it.is_on_probation || at >= me).count();
-    let running = all().filter(|(_, it)| matches!(it.stage, Stage::Started | Stage::Led)).count();
-    let needed = majority(others.len() + 1);
-    led().any(|(_, it)| !it.is_on_probation) && staying < needed && needed <= running
-}
-
-/// The reports of those that answer at once.
-async fn others(supervisor: &Supervisor) -> Vec<Report> {
-    reports(supervisor).await.into_iter().flatten().collect()
-}
-
-async fn reports(supervisor: &Supervisor) -> Vec<Option<Report>> {
-    let links = supervisor.links.iter().enumerate().filter(|it| it.0 != supervisor.config.me);
-    let asks = links.map(|(_, link)| timeout(REPORT_TIMEOUT, link.ask(&Ask::Report)));
-    join_all(asks).await.into_iter().map(|it| it.ok()?.ok()).collect()
+    Ok(())
 }
 
 async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
@@ -271,31 +222,5 @@ async fn has_flaw(member: &Connection) -> Result<bool, CallError> {
 async fn falls_silent(connection: &Connection) {
     while let Ok(Ok(_)) = timeout(READ_TIMEOUT, connection.call(Ping {})).await {
         sleep(READ_TIMEOUT).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-    use crate::supervisor::decision::Disk;
-
-    #[tokio::test]
-    async fn probation_does_not_end_under_a_member_that_is_starting() {
-        let wait = |is_any, stage, is_on_probation| {
-            let report = Report { is_on_probation, ..Report::new(Disk::Empty, stage) };
-            wait_while(is_any, move || async move { vec![report] })
-        };
-        let waits = |is_any, stage, on_probation| {
-            wait(is_any, stage, on_probation).now_or_never().is_none()
-        };
-        assert!(
-            waits(is_starting, Stage::Waiting, false) && waits(is_starting, Stage::Started, true)
-        );
-        assert!(!waits(is_starting, Stage::Led, true) && !waits(is_starting, Stage::Failing, true));
-        assert!(waits(is_leaving, Stage::Led, true) && !waits(is_leaving, Stage::Led, false));
-        // One that never starts holds nobody up for good.
-        wait(is_starting, Stage::Waiting, false).await;
     }
 }

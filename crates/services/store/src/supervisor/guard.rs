@@ -81,7 +81,6 @@ pub(super) struct RollbackGuard {
     boot_id: String,
     /// What the process that writes the guard complains of. It ends when that does.
     writer: Option<ChildStderr>,
-    was_refused: bool,
 }
 
 impl RollbackGuard {
@@ -97,7 +96,7 @@ impl RollbackGuard {
         if let Ok(complaint) = serde_json::from_slice::<String>(&bytes) {
             tracing::warn!("the last run left no rollback guard: {complaint}");
         }
-        Ok(Self { path, boot_id: boot_id()?, writer: None, was_refused: false })
+        Ok(Self { path, boot_id: boot_id()?, writer: None })
     }
 
     /// Compares `data`, freshly inspected, with what etcd left.
@@ -117,15 +116,6 @@ impl RollbackGuard {
             Some(sum) if checksum(&data.files.database()) == Some(sum) => Proof::Everything,
             _ => Proof::Log,
         }
-    }
-
-    pub fn is_missing(&self) -> bool {
-        self.read().is_none()
-    }
-
-    /// Whether the last writer saw a sign of a rollback.
-    pub fn was_refused(&self) -> bool {
-        self.was_refused
     }
 
     fn read(&self) -> Option<Evidence> {
@@ -161,11 +151,9 @@ impl RollbackGuard {
 
     /// Waits for that process. Call it once etcd has ended.
     pub async fn written(&mut self) {
-        self.was_refused = false;
         let Some(mut writer) = self.writer.take() else { return };
         let mut complaint = String::new();
         let _ = writer.read_to_string(&mut complaint).await;
-        self.was_refused = complaint.contains(CHANGED);
         if !complaint.is_empty() {
             tracing::warn!("no rollback guard, so the next start is slow: {}", complaint.trim());
         }

@@ -57,7 +57,6 @@ pub use self::guard::{GuardArgs, write_guard};
 use self::guard::{Proof, RollbackGuard};
 use self::process::Launch;
 use self::state::{ForceStart, Supervisor};
-use self::wal::Mark;
 
 /// This many short runs in a row make the disk count as unverified, if the store can do without it.
 const MAX_SHORT_RUNS: u32 = 2;
@@ -74,8 +73,6 @@ enum End {
     GaveUp,
     /// By a signal, an operator's word or a new quota.
     Restart,
-    /// Its probation is over.
-    Checked,
     /// Another member has asked for that.
     StandBack,
     /// It must go through admission with those that wait.
@@ -109,8 +106,6 @@ struct EtcdRunner {
     proof: Proof,
     etcd: Option<Child>,
     gate: Option<Gate>,
-    /// How far etcd had written its log when its probation ended, if that is known.
-    written: Option<Mark>,
 }
 
 impl EtcdRunner {
@@ -139,7 +134,7 @@ impl EtcdRunner {
             .await?;
         tokio::spawn(peers::serve(listener, supervisor.clone()));
         tokio::spawn(epochs::tend(supervisor.clone()));
-        Ok(Self { supervisor, guard, proof, etcd: None, gate: None, written: None })
+        Ok(Self { supervisor, guard, proof, etcd: None, gate: None })
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Infallible> {
@@ -163,39 +158,15 @@ impl EtcdRunner {
             failing = matches!(end, End::Useless(_))
                 || keeps_exiting && admission::can_do_without(&self.supervisor).await;
             match end {
-                End::Checked => check::let_others_stop(&self.supervisor).await,
                 End::StandBack => sleep(STAND_BACK_FOR).await,
                 _ => sleep(RESTART_PAUSE).await,
             }
-            self.proof = self.proof_after(end, failing).context("cannot write to --dir")?;
+            self.proof = match (end, proof(&self.guard, &mut self.supervisor.data.lock())) {
+                (End::Unproved | End::Hung | End::Damaged, _) => Proof::Nothing,
+                _ if failing => Proof::Nothing,
+                (_, proof) => proof,
+            };
         }
-    }
-
-    fn proof_after(&self, end: End, failing: bool) -> std::io::Result<Proof> {
-        let mut data = self.supervisor.data.lock();
-        let seen = data.wal.last_record();
-        let proof = proof(&self.guard, &mut data);
-        let is_whole = self.written.as_ref().map(|it| data.wal.reaches(it) && seen.is_on_disk());
-        Ok(match end {
-            End::Checked if is_whole == Some(false) => {
-                tracing::warn!("etcd stays stopped: {WentBack}");
-                Proof::Nothing
-            }
-            End::Checked if self.guard.was_refused() => {
-                tracing::warn!("etcd stays stopped: it looks as if its log went back");
-                Proof::Nothing
-            }
-            // A member whose guard cannot be written must still get out of probation.
-            End::Checked
-                if proof > Proof::Nothing || is_whole.is_some() && self.guard.is_missing() =>
-            {
-                data.set_trial(None)?;
-                Proof::Everything
-            }
-            End::Unproved | End::Hung | End::Damaged => Proof::Nothing,
-            _ if failing => Proof::Nothing,
-            _ => proof,
-        })
     }
 
     async fn admit(&mut self, failing: bool) -> anyhow::Result<Launch> {
@@ -238,6 +209,7 @@ impl EtcdRunner {
         let etcd = process::start(supervisor, launch, input, self.gate.as_ref());
         let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
         orders.answer(launch);
+        let pid = process::pid(etcd);
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
         let gate = async {
@@ -257,7 +229,7 @@ impl EtcdRunner {
             }
             () = alone => End::Restart,
             () = supervisor.stand_back.notified() => End::StandBack,
-            end = check::check(supervisor) => end,
+            end = check::check(supervisor, pid) => end,
             end = standing::watch(supervisor) => end,
             never = standing::log_absences(supervisor) => match never {},
             never = monitor::monitor(supervisor) => match never {},
@@ -280,10 +252,6 @@ impl EtcdRunner {
             }
             End::Useless(reason) => tracing::warn!("giving up on this disk: {reason}"),
             End::StandBack => tracing::info!("stopping etcd while another member joins"),
-            End::Checked => {
-                tracing::info!("another member has the same database");
-                self.written = process::kill_at_known_mark(etcd).await;
-            }
             End::GaveUp | End::Restart | End::Unproved => {}
         }
         self.stop().await;

@@ -176,16 +176,6 @@ impl Wal {
         self.catch_up().is_ok_and(|log| log.is_some()) && self.ends_cleanly().is_ok_and(|it| !it)
     }
 
-    /// Whether what has been read holds every whole record of a writer that got as far as `written`.
-    pub fn reaches(&self, written: &Mark) -> bool {
-        let was_cut_short = |header| {
-            let (length, padding) = frame_size(header);
-            length <= MAX_RECORD_BYTES && self.mark.offset + 8 + length + padding > written.offset
-        };
-        self.mark >= *written
-            || self.mark.segment == written.segment && self.next_header().is_ok_and(was_cut_short)
-    }
-
     fn ends_cleanly(&self) -> io::Result<bool> {
         Ok(self.next_header()? == [0; 8])
     }
@@ -370,27 +360,6 @@ pub(super) mod tests {
             last_index(&mut Wal::new(dir.path().into()), &segment(log.iter().copied()));
             assert_eq!(wal.last_record().is_on_disk(), stays, "{log:?}");
         }
-    }
-
-    #[test]
-    fn a_log_reaches_as_far_as_its_writer_if_it_lacks_no_whole_record() {
-        let dir = tempfile::tempdir().unwrap();
-        let (whole, two) = (segment([1, 2, 3]), segment([1, 2]).len());
-        let (all, part) = (whole.len(), two + 8);
-        for (held, segment, written, reaches) in [
-            (all, "0.wal", all, true),
-            (part, "0.wal", part, true),
-            (part, "0.wal", all, false),
-            (two, "0.wal", all, false),
-            (all, "1.wal", 0, false),
-            (0, "0.wal", all, false),
-        ] {
-            let mut wal = Wal::new(dir.path().into());
-            last_index(&mut wal, &whole[..held]);
-            let written = Mark { segment: segment.into(), offset: written as u64 };
-            assert_eq!(wal.reaches(&written), reaches, "{held} of {written:?}");
-        }
-        assert!(!Wal::new(dir.path().into()).reaches(&Mark { segment: "0.wal".into(), offset: 0 }));
     }
 
     #[test]
