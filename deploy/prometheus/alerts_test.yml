@@ -13,6 +13,23 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="MeshgateAddressesNotFreed", alertstate="firing", severity="warning"}', value: 1}
           - {labels: 'ALERTS{alertname="MeshgatePublicPoolDraining", alertstate="firing", severity="critical"}', value: 1}
+  # Two members are back after a power cut. After five minutes, a gateway shows that they lack writes.
+  - interval: 1m
+    input_series:
+      - {series: 'meshgate_store_leader{instance="a"}', values: 0x10}
+      - {series: 'meshgate_store_unverified{instance="a"}', values: 1x10}
+      - {series: 'meshgate_store_unverified{instance="b"}', values: 1x10}
+      - {series: 'meshgate_store_interim{instance="a"}', values: 1x10}
+      - {series: meshgate_relay_interim_copy_behind, values: 0x4 1x5}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MeshgateStoreWaitsForMember", alertstate="firing", severity="critical"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 6m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MeshgateStoreLacksWrites", alertstate="firing", severity="critical"}', value: 1}
   # A host has no relay while the keys are due.
   - interval: 1m
     input_series:

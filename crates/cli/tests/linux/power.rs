@@ -180,6 +180,18 @@ fn vms_talk_after_each_power_cut_beside_a_dead_member_and_writes_wait_for_it() {
 }
 
 #[test]
+fn vms_talk_although_one_member_has_kept_its_power() {
+    let Some(mut site) = Site::start() else { return };
+    site.switch_off("store-1");
+    site.delete_rule();
+    ["store-2"].into_iter().chain(SERVERS).chain(AGENTS).for_each(|it| site.switch_off(it));
+    site.switch_on_all_but(&["store-2"]);
+    site.await_traffic_without_the_rule();
+    site.switch_on_all_but(&[]);
+    site.await_writes();
+}
+
+#[test]
 fn one_old_disk_beside_a_current_one_stops_no_vm_and_one_command_brings_writes_back() {
     let Some(mut site) = Site::start() else { return };
     let roll_back = site.take_image("store-0");

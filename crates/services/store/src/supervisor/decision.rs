@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::pins::{Pin, TermEnds, interim_end};
+pub(super) use self::pins::{Pin, TermEnds, interim_end, lacks_only_waiters};
 use super::state::ForceStart;
 
 /// An entry of the Raft log. The order is the one that elections use.
@@ -88,13 +88,16 @@ pub(super) struct Report {
     /// It has the most advanced log of those that wait, and a relay has heard of later writes.
     #[serde(default)]
     pub lacks_writes: bool,
+    /// It waits, and a relay has just asked it for an interim copy.
+    #[serde(default)]
+    pub is_copy_wanted: bool,
 }
 
 impl Report {
     /// One with nothing else to note.
     pub fn new(disk: Disk, stage: Stage) -> Self {
         let (is_on_probation, is_promoting, has_few_voters, lacks_writes) = Default::default();
-        let (token, pin, term_ends) = Default::default();
+        let (token, pin, term_ends, is_copy_wanted) = Default::default();
         Self {
             disk,
             stage,
@@ -105,6 +108,7 @@ impl Report {
             pin,
             term_ends,
             lacks_writes,
+            is_copy_wanted,
         }
     }
 }

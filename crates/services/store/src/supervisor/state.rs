@@ -30,6 +30,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member works if a read through it has succeeded this recently.
 const WORKING_FOR: Duration = Duration::from_secs(3);
 
+/// A relay that wants an interim copy asks several times in this time.
+const WANTED_FOR: Duration = Duration::from_millis(1500);
+
 /// An operator's override, which applies to one start only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ForceStart {
@@ -83,6 +86,8 @@ pub(super) struct Supervisor {
     pub given_up: Mutex<GivenUp>,
     /// See [`Report::lacks_writes`].
     pub lacks_writes: AtomicBool,
+    /// When a relay last asked for an interim copy.
+    pub copy_asked_at: Mutex<Option<Instant>>,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
@@ -126,6 +131,7 @@ impl Supervisor {
             forced_fleet: Mutex::default(),
             given_up: Mutex::default(),
             lacks_writes: AtomicBool::new(false),
+            copy_asked_at: Mutex::default(),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
             trials: Mutex::default(),
@@ -171,6 +177,7 @@ impl Supervisor {
     pub fn report(&self) -> Report {
         let (stage, is_on_probation) = (*self.stage.lock(), self.is_on_probation());
         let lacks_writes = stage == Stage::Waiting && self.lacks_writes.load(Ordering::Relaxed);
+        let is_copy_wanted = self.copy_asked_at.lock().is_some_and(|at| at.elapsed() < WANTED_FOR);
         let mut data = self.data.lock();
         let (is_promoting, token) = (data.is_promoting(), data.token());
         let has_few_voters = data.has_few_voters();
@@ -185,6 +192,7 @@ impl Supervisor {
             pin,
             term_ends,
             lacks_writes,
+            is_copy_wanted,
         }
     }
 

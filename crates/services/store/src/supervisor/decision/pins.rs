@@ -72,6 +72,17 @@ pub(in crate::supervisor) fn interim_end(me: usize, reports: &[Option<Report>]) 
     (is_one_silent && waiting >= majority(reports.len()) && heard().all(allows)).then(|| log.into())
 }
 
+/// Whether too few members run to elect a leader, but a majority would wait for a silent one if they stopped.
+pub(in crate::supervisor) fn lacks_only_waiters(reports: &[Option<Report>]) -> bool {
+    let count = |stage| reports.iter().flatten().filter(|it| it.stage == stage).count();
+    let (running, waiting, needed) =
+        (count(Stage::Started), count(Stage::Waiting), majority(reports.len()));
+    reports.contains(&None)
+        && count(Stage::Led) == 0
+        && running.max(waiting) < needed
+        && running + waiting >= needed
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::tests::decisions;
@@ -115,6 +126,23 @@ mod tests {
         assert_eq!(interim_end(0, &[Some(long); 3]), None);
         let leads = Some(Report { stage: Stage::Led, ..short });
         assert_eq!(interim_end(0, &[Some(long), Some(short), Some(short), leads, None]), None);
+    }
+
+    #[test]
+    fn a_running_member_is_needed_as_a_waiter_only_if_it_can_have_no_majority() {
+        use Stage::*;
+        for (stages, expected) in [
+            (&[Some(Started), Some(Waiting), None][..], true),
+            (&[Some(Started), Some(Started), Some(Waiting), None, None], true),
+            (&[Some(Started), Some(Started), Some(Started), Some(Waiting), None], false),
+            (&[Some(Started), Some(Waiting), Some(Waiting), Some(Waiting), None], false),
+            (&[Some(Started), Some(Waiting), Some(Failing)], false),
+            (&[Some(Led), Some(Waiting), None], false),
+            (&[Some(Started), None, None], false),
+        ] {
+            let reports = stages.iter().map(|it| it.map(|stage| Report::new(Disk::Empty, stage)));
+            assert_eq!(lacks_only_waiters(&Vec::from_iter(reports)), expected, "{stages:?}");
+        }
     }
 
     #[test]

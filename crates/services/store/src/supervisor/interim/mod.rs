@@ -27,7 +27,7 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use self::reading::Reading;
 pub(super) use self::reading::remove_leftovers;
-use super::decision::{Pin, Stage, interim_end, majority};
+use super::decision::{Pin, Stage, interim_end, lacks_only_waiters, majority};
 use super::peers::{Ask, gather};
 use super::state::Supervisor;
 use crate::client::interim::{Answer, COPY_TIMEOUT, PROTOCOL, Question, Wish};
@@ -64,7 +64,9 @@ async fn listen_once_due(supervisor: &Supervisor) -> TcpListener {
     let mut due = Instant::now() + PATIENCE;
     loop {
         sleep(POLL_INTERVAL).await;
-        if own_end(supervisor).await.is_none() {
+        let reports = gather(supervisor).await;
+        // Those that run stop only once a relay has asked.
+        if interim_end(supervisor.config.me, &reports).is_none() && !lacks_only_waiters(&reports) {
             due = Instant::now() + PATIENCE;
         } else if due <= Instant::now() {
             match TcpListener::bind(supervisor.config.listen()).await {
@@ -74,10 +76,6 @@ async fn listen_once_due(supervisor: &Supervisor) -> TcpListener {
             due = Instant::now() + RETRY_PAUSE;
         }
     }
-}
-
-async fn own_end(supervisor: &Supervisor) -> Option<Pin> {
-    interim_end(supervisor.config.me, &gather(supervisor).await)
 }
 
 async fn greet(
@@ -122,6 +120,7 @@ async fn answer_all(supervisor: &Supervisor, mut asked: mpsc::Receiver<Asked>) -
     let (mut kept, mut all) = (None, Vec::new());
     loop {
         asked.recv_many(&mut all, MAX_QUESTIONS).await;
+        *supervisor.copy_asked_at.lock() = Some(Instant::now());
         while let Some(prefix) = all.first().map(|(question, _)| question.prefix.clone()) {
             let alike = Vec::from_iter(all.extract_if(.., |(it, _)| it.prefix == prefix));
             let must_pin = alike.iter().any(|(question, _)| question.wish != Wish::Look);
@@ -143,7 +142,8 @@ async fn answer(
     must_pin: bool,
     kept: &mut Option<Kept>,
 ) -> anyhow::Result<Arc<Reading>> {
-    let end = own_end(supervisor).await.context("its log is not a waiting majority's longest")?;
+    let end = interim_end(supervisor.config.me, &gather(supervisor).await);
+    let end = end.context("its log is not a waiting majority's longest")?;
     let of = (end, prefix);
     let is_of_use =
         |it: &Kept| it.of == of && (it.reading.is_ok() || it.at.elapsed() < RETRY_PAUSE);

@@ -1,0 +1,73 @@
+# A power cut that one store member does not survive
+
+[The rule](../docs/internals/reboots.md#while-a-store-member-stays-dead) and [the procedure](../docs/operating/power-cut.md) are in the manual.
+
+## The problem
+
+A review cut the power of three zones, and left one store machine off. No VM reached any other until an operator forced both remaining members, although their disks were intact.
+Each half was a known rule. A rebooted member does not vote until all have reported, and a rebooted agent forwards nothing until the store or all relays have confirmed it.
+A machine that does not come back is common after a power cut.
+
+## Writes cannot resume by themselves
+
+Call the dead member C. In these two histories A and B hold the same bytes, and so does every agent:
+
+1. The power fails at revision 50.
+2. B is cut off. A and C save revision 51, and the caller is told. The power fails before a relay hears of it, and A comes back on an image of revision 50.
+
+Whatever A and B do in the first, they do in the second. If they elect a leader, its term is higher than C's, and C's write is overwritten when C returns.
+So no rule starts them in the first without losing a confirmed write in the second. The model finds such a history as soon as two reports are allowed to suffice.
+Only a counter that a disk's rollback cannot reach, as in a TPM, could tell the two apart, and it would have to rise with every write.
+
+So writes wait for C, or for the operator's word. That word used to be `force-start` on each member, with a fleet file, and it began an epoch with 20 minutes of quarantine.
+`meshgate give-up` is one command, and does what an empty replacement for C has always done.
+
+## Forwarding can
+
+Forwarding overwrites nothing, so C's writes stay safe. The question is only which config is served, and how a wrong one is noticed.
+
+| option | verdict |
+|---|---|
+| Each agent goes by its own disk. | That was 0.2.0, and [it leaked](three-rules.md). One old disk is enough, and hosts disagree with each other. |
+| A and B form a second cluster on copies of their files. | It gives the same config as the last row, at the cost of a second Raft network that must never meet the first. |
+| Serve what both logs have, or what a disk marks as committed. | It lacks confirmed writes on intact disks: B may have lagged, and etcd does not sync its commit index. |
+| Serve that, and go further only as far as an agent's disk proves committed. | Nothing unconfirmed is ever served. But a deletion that was confirmed just before the cut comes back, and relays need a second way to advance. |
+| **Serve the whole of the most advanced log, and pin its end.** | Chosen. With intact members it has every confirmed write, whatever the agents' disks hold. |
+
+All but the last were argued, and not built.
+
+**The pin.** That log can end in writes that were never committed. If the store later went on without them, it would give the same versions to other writes, and hosts would differ from it for good.
+The first draft had each member heed only its own note of that. The model has a history of nine steps against it: A's disk goes back, and A and C start without B. So every member heeds every member's pin.
+
+**The witnesses.** The copy lacks a confirmed write only if A's disk is old *and* B never had the write. Here is what could then go wrong, and whose disk shows it:
+
+| a lost write | what it would let through | who has it on disk |
+|---|---|---|
+| a rule, group member or port was removed | packets that the tenant had forbidden | the hosts that enforced it, which stay dark; for a rule, the gateways too |
+| an address changed projects | the new project's callers reach the former one | every gateway, for at least the 20 minutes of the hold-down |
+| a host was retired | it is served, and holds the keys in use | every agent |
+| a key was rotated | the earlier key is used again. No nonce is, since salts and sequences [do not come from the config](../docs/internals/tunnel.md#nonces-and-replays) | every agent that has the key |
+
+The copy never counts as fresh, so no session is opened by its date, and every first packet needs a challenge.
+
+A relay first only looks at the offer. It takes the copy once the gateways have spoken and nobody is ahead. So a copy that is refused reaches no agent, and leaves no pin that could hold up C's return.
+Waiting for every gateway would fail just when it is needed, since the dead rack may hold one. After 10 s half will do.
+
+**A member that has kept its power** would still vote if C returned, so it cannot pin anything. If relays go on asking for 3 s, it stops its etcd and waits like the others.
+That costs the proof of its disk: should the other then die and C return, it waits where it would have served.
+
+**What is left** takes three faults at once: an old member's disk, a lagging other member, and no sign on any agent's disk that is heard.
+The two histories above show that no design closes it, short of staying dark. The model has it as a test.
+
+## With every member back
+
+At 90,000 VMs the store served only after 8 s. A rebooted member takes no client until its database has been compared, and that probation ended with a restart, only to move etcd to its public port.
+Our build of etcd now opens that port on a signal. The restart had needed a proof of its own against a rollback, and turns among the members, and all of that is deleted.
+
+RESULTS
+
+## What went wrong
+
+- The supervisor offers the copy on etcd's own port, since firewalls already let relays through there. At first it refused etcd's clients with a TLS alert. Relays and API servers take that for wrong credentials, so one that started late ended at once.
+  An existing test of the store caught it. The port now just closes such a connection.
+- At first a gateway with an empty disk did not count as heard. A cloud whose gateways keep no config would have stayed dark, waiting for evidence that does not exist.
