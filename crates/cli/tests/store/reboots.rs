@@ -392,15 +392,16 @@ async fn a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing() {
     members.roll_etcd_back(B);
     drop(gate);
     members.start(C);
-    old_log_is_refused(members, writer).await;
+    old_log_is_refused(members, writer, "its log went back").await;
 }
 
-async fn old_log_is_refused(mut members: Members, mut writer: Writer) {
+/// B must wait, from when it has said `since`.
+async fn old_log_is_refused(mut members: Members, mut writer: Writer, since: &str) {
     let advice = format!("meshgate force-start --member {}", members.address(B));
     eventually("B finds that its disk may be old", async || {
         assert!(writer.store.revision().await.is_err(), "B and C serve without the saved writes");
         let log = members.log(B);
-        log.split_once("its log went back").is_some_and(|(_, later)| later.contains(&advice))
+        log.split_once(since).is_some_and(|(_, later)| later.contains(&advice))
     })
     .await;
     assert!(writer.store.revision().await.is_err());
@@ -433,7 +434,7 @@ async fn a_rollback_just_before_etcd_opens_its_log_loses_nothing() {
     members.roll_etcd_back(B);
     drop(database);
     members.start(C);
-    old_log_is_refused(members, writer).await;
+    old_log_is_refused(members, writer, "its log went back").await;
 }
 
 /// A reader's checksums catch most damage by themselves, so this looks at the member's port.
@@ -503,7 +504,7 @@ async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
     members.roll_etcd_back(B);
     kill_process(guard_writer, to_guard_writer).unwrap();
     members.start(C);
-    old_log_is_refused(members, writer).await;
+    old_log_is_refused(members, writer, "etcd ended").await;
 }
 
 #[tokio::test]
@@ -512,7 +513,7 @@ async fn a_rollback_at_the_end_of_probation_loses_nothing() {
 }
 
 #[tokio::test]
-async fn a_late_rollback_that_only_the_supervisor_notices_loses_nothing() {
+async fn a_rollback_at_the_end_of_probation_without_a_guard_loses_nothing() {
     rollback_at_the_end_of_probation(Signal::KILL).await;
 }
 
@@ -548,7 +549,7 @@ async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal, roll_ba
     std::fs::copy(&databases[0], &databases[1]).unwrap();
     kill_process(guard_writer, signal).unwrap();
     members.start(C);
-    old_log_is_refused(members, writer).await;
+    old_log_is_refused(members, writer, "etcd ended").await;
 }
 
 #[tokio::test]
