@@ -64,8 +64,6 @@ The two histories above show that no design closes it, short of staying dark. Th
 At 90,000 VMs the store served only after 8 s. A rebooted member takes no client until its database has been compared, and that probation ended with a restart, only to move etcd to its public port.
 Our build of etcd now opens that port on a signal. The restart had needed a proof of its own against a rollback, and turns among the members, and all of that is deleted.
 
-RESULTS
-
 ## What went wrong
 
 - The supervisor offers the copy on etcd's own port, since firewalls already let relays through there. At first it refused etcd's clients with a TLS alert. Relays and API servers take that for wrong credentials, so one that started late ended at once.

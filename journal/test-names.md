@@ -72,7 +72,7 @@ Older entries cite the old names. Tests that went with their mechanism were not 
 | `nor_does_it_once_a_restore_has_brought_the_port_back` | `a_host_does_not_deny_a_run_once_a_restore_has_brought_the_port_back` |
 | `nor_does_its_late_reset_end_the_next` | `a_late_reset_of_a_sockets_last_connection_does_not_end_its_next` |
 | `nor_does_one_at_the_end_of_probation` | `a_rollback_at_the_end_of_probation_loses_nothing` |
-| `nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices` | `a_late_rollback_that_only_the_supervisor_notices_loses_nothing` |
+| `nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices` | `a_rollback_at_the_end_of_probation_without_a_guard_loses_nothing` |
 | `nor_does_one_beside_a_crowd` | `an_early_fin_admits_nothing_else_beside_a_crowd` |
 | `nor_does_one_by_a_tool_that_keeps_the_log_open` | `a_member_rolled_back_by_a_tool_that_keeps_the_log_open_does_not_start` |
 | `nor_does_one_just_before_etcd_opens_its_log` | `a_rollback_just_before_etcd_opens_its_log_loses_nothing` |

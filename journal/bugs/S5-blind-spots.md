@@ -56,7 +56,7 @@ In the first B and C hold every write, and must serve, since only a minority has
 `reading_the_gate_of_a_member_that_serves_does_not_end_it`.
 `a_rollback_on_probation_that_no_process_sees_loses_nothing`, `nor_does_an_unseen_one_that_replaces_the_files`, `a_log_reaches_as_far_as_its_writer_if_it_lacks_no_whole_record`,
 `a_member_whose_guard_has_no_writer_gets_out_of_probation_beside_a_dead_one`.
-`an_etcd_that_is_let_go_on_before_it_is_killed_saves_nothing_beyond_its_mark` fails if etcd is not forbidden to write.
+`an_etcd_that_is_let_go_on_before_it_is_killed_saves_nothing_beyond_its_mark` fails if etcd is not forbidden to write. That test has gone with the restart, since [probation now ends without one](../power-cut.md#with-every-member-back).
 `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
 **Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
