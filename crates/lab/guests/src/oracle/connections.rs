@@ -219,6 +219,15 @@ impl Oracle {
         }
     }
 
+    /// A connection has had an answer after a host had reset it. A real guest would have lost it.
+    pub fn wrong_reset(&mut self, call: &Call, caller_port: u16, now: Time) {
+        let cause = (call.caller, caller_port, call.dialled);
+        self.stats.violate_once(Violation::BrokenConnections, cause, || {
+            let connection = self.facts.describe(call, caller_port, Span::at(now));
+            format!("{connection}: it was reset, although it still worked")
+        });
+    }
+
     /// The 3 s of silence are counted from a transmission, so that a guest's own back-off is not
     /// blamed on Meshgate. Every transmission is tried as the start, so that a fault does not
     /// excuse a silence that comes after it.

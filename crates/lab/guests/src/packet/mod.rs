@@ -7,6 +7,7 @@ pub(crate) mod fragments;
 pub(crate) mod ipv6;
 mod mark;
 mod payload;
+pub(crate) mod reset;
 pub(crate) mod unreachable;
 
 use std::net::{Ipv4Addr, SocketAddrV4};

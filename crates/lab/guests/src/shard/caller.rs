@@ -233,6 +233,9 @@ impl Shard {
         if (answer.source, answer.is_ipv6) != (connection.remote, connection.call.is_ipv6) {
             return self.oracle.wrong_peer(answer, self.now);
         }
+        if mem::take(&mut connection.is_reset) {
+            self.oracle.wrong_reset(&connection.call, connection.caller_port, self.now);
+        }
         if mark.turn == Turn::OldAck {
             return self.on_old_ack(slot, answer);
         }

@@ -7,7 +7,7 @@ use std::{
     ops::{Index, IndexMut, Range, RangeInclusive},
 };
 
-use foldhash::{HashSet, fast::FixedState};
+use foldhash::{HashMap, fast::FixedState};
 use meshgate_workload::{ChangeIx, Protocol};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -151,6 +151,8 @@ pub(super) struct Connection {
     pub rounds: u16,
     pub retried: Option<Turn>,
     pub met_time_wait: bool,
+    /// A host has said that it is lost. It is still tried, to see whether that was true.
+    pub is_reset: bool,
     pub replied: Option<Time>,
     /// When its last exchange completed. `None` during the first.
     pub last_answer: Option<Time>,
@@ -183,6 +185,7 @@ impl Connection {
             rounds: 0,
             retried: None,
             met_time_wait: false,
+            is_reset: false,
             replied: None,
             last_answer: None,
             due: NEVER,
@@ -265,7 +268,7 @@ pub(super) struct Connections {
     /// Who has each slot that is in use.
     owners: Vec<Option<Party>>,
     free: VecDeque<Slot>,
-    bound: HashSet<(Party, u16, SocketAddrV4)>,
+    bound: HashMap<(Party, u16, SocketAddrV4), Slot>,
 }
 
 impl Connections {
@@ -273,7 +276,7 @@ impl Connections {
     pub fn free_port(&self, call: &Call, random: &mut Random) -> Option<u16> {
         let first = random.random_range(LOCAL_PORTS);
         let mut ports = (first..=*LOCAL_PORTS.end()).chain(*LOCAL_PORTS.start()..first);
-        ports.find(|&port| !self.bound.contains(&(call.caller, port, call.dialled)))
+        ports.find(|&port| !self.bound.contains_key(&(call.caller, port, call.dialled)))
     }
 
     /// `None` if the tickets have run out.
@@ -281,7 +284,8 @@ impl Connections {
         let fresh = Some(self.slots.len() as Slot).filter(|&slot| slot < 1 << SLOT_BITS);
         let slot = self.free.pop_front().or(fresh)?;
         if connection.role != Role::Push {
-            self.bound.insert((connection.owner(), connection.caller_port, connection.remote));
+            self.bound
+                .insert((connection.owner(), connection.caller_port, connection.remote), slot);
         }
         self.owners.resize(self.owners.len().max(slot as usize + 1), None);
         self.owners[slot as usize] = Some(connection.owner());
@@ -302,6 +306,13 @@ impl Connections {
         }
         self.owners[slot as usize] = None;
         self.free.push_back(slot);
+    }
+
+    /// A reset has come for a guest's own port, from that end. One that answers no SYN does not end a handshake.
+    pub fn note_reset(&mut self, socket: (Party, u16, SocketAddrV4)) {
+        if let Some(&slot) = self.bound.get(&socket) {
+            self[slot].is_reset |= self[slot].turn != Some(Turn::Syn);
+        }
     }
 
     /// Those that belong to VMs.

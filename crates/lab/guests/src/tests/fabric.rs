@@ -57,6 +57,8 @@ pub struct Trip {
     pub delay: Time,
     /// A host that delivers it to its VM as well.
     pub also_on: Option<HostIx>,
+    /// A bare reset comes just before it.
+    pub follows_reset: bool,
     /// By how much its TTL falls.
     pub routers: u8,
     /// What happens to its bytes: a VM's frame, or a server's packet.
@@ -263,8 +265,17 @@ impl<'a> Fabric<'a> {
         };
         let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
         let to = segment.mark.addressee();
-        let mut trip =
-            Trip { now, segment, to, copies, delay: 0, also_on: None, routers, spoil: |_| {} };
+        let mut trip = Trip {
+            now,
+            segment,
+            to,
+            copies,
+            delay: 0,
+            also_on: None,
+            follows_reset: false,
+            routers,
+            spoil: |_| {},
+        };
         (self.tamper)(&mut trip);
         match trip.delay {
             0 => self.release(trip),
@@ -279,7 +290,7 @@ impl<'a> Fabric<'a> {
 
     fn deliver(
         &mut self,
-        &Trip { now, segment, to, routers, spoil, .. }: &Trip,
+        &Trip { now, segment, to, routers, spoil, follows_reset, .. }: &Trip,
         on: Option<HostIx>,
     ) {
         let (mut agent, mut bytes) = (self.world.plan.spec.fleet.hosts, Vec::new());
@@ -295,11 +306,14 @@ impl<'a> Fabric<'a> {
             );
         }
         let start = bytes.len();
+        let mut reset = bytes.clone();
+        crate::packet::reset::write(&mut reset, segment.source, segment.destination);
         segment.write(self.world.ipv6_ends(&segment), &mut bytes);
         lower_ttl(&mut bytes[start..], routers);
         spoil(&mut bytes[start.saturating_sub(14)..]);
         let shard =
             to.vm().map_or(self.world.home(to), |_| self.world.shard_map.shard_of_host(agent));
+        self.in_flight.extend(follows_reset.then_some((shard, agent, reset)));
         self.in_flight.push_back((shard, agent, bytes));
     }
 }

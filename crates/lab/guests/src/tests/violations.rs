@@ -52,6 +52,13 @@ fn is_outbound(trip: &Trip) -> bool {
 }
 
 #[test]
+fn a_reset_is_a_violation_only_if_it_ends_a_connection_that_works() {
+    let is_tcp = |trip: &Trip| trip.segment.protocol == Protocol::Tcp;
+    assert_eq!(once(Turn::Reply, is_tcp, |trip| trip.follows_reset = true), [BrokenConnections]);
+    assert_eq!(once(Turn::SynAck, is_tcp, |trip| trip.follows_reset = true), []);
+}
+
+#[test]
 fn a_frame_at_another_tenants_vm_is_a_leak() {
     let last = Party::Vm(199);
     assert_eq!(once(Turn::Syn, is_largest_tenants, |trip| trip.to = last), [Leaked]);
