@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
-
 import test_terraform
 from conftest import Cluster, started
 from test_cli import column, run  # noqa: F401
