@@ -138,7 +138,7 @@ schema: ## Write docs/schema.proto again, after adding a field or a kind
 RELEASES := tests/formats/releases.txt
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 TEST := $(CARGO) test --profile $(PROFILE) --workspace
-formats: bin/etcd ## Write this version's fixtures, unless it is released
+formats: bin/etcd ## Write this version's fixtures, unless it is released; needs root and HAProxy
 	@! grep -q '^$(VERSION) ' $(RELEASES) || { echo "$(VERSION) is released; raise the version first"; exit 1; }
 	rm -rf tests/formats/$(VERSION)
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets

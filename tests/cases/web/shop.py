@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A web shop's load balancer. TLS ends there, /api has its own pool, HTTP is redirected, and an ingress gets the PROXY header."""
+"""A web shop's load balancer. TLS ends there, /api has its own pool, HTTP is redirected, and an ingress gets the PROXY header. Another has a public VIP."""
 
 import pathlib
 import sys
@@ -31,7 +31,7 @@ def case() -> tuple[bool, str]:
 
     def pool(name: str, protocol: str = "HTTP") -> str:
         made = make("pools", "pool", loadbalancer_id=balancer["id"], protocol=protocol, lb_algorithm="ROUND_ROBIN")
-        make(f"pools/{made}/members", "member", address=servers[name].ip, protocol_port=8080)
+        make(f"pools/{made}/members", "member", address=servers[name].ip, protocol_port=8080, subnet_id=network.subnet)
         return made
 
     def listener(protocol: str, port: int, **more: Any) -> str:
@@ -60,6 +60,14 @@ def case() -> tuple[bool, str]:
     site.api.must("DELETE", f"{lab.LBAAS}/loadbalancers/{balancer['id']}?cascade=true", who=TENANT)
     if not lab.wait_for(lambda: not any(site.web.jails(host) for host in site.cloud.hosts), 30):
         wrong.append("its proxies outlive it")
+
+    outer = site.api.must("GET", f"/subnets?network_id={site.public}")["subnets"][0]["id"]
+    balancer = site.lbaas(TENANT, "loadbalancer", vip_subnet_id=outer)
+    public = balancer["vip_address"]
+    listener("HTTP", 80, default_pool_id=pool("pages"))
+    sees("served by pages", 80)
+    listener("TERMINATED_HTTPS", 443, default_tls_container_ref=certificate.reference, insert_headers={"X-Forwarded-For": "true"}, default_pool_id=pool("api"))
+    sees(f"x-forwarded-for: {lab.SERVER}", 443)
     return bool(wrong), "; ".join(wrong) or "the shop's load balancer works"
 
 

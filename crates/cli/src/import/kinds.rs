@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{neutron::Service, plan::Inventory, source::text};
 
 /// Each comes after those that it may name.
-pub const KINDS: [&str; 24] = [
+pub const KINDS: [&str; 26] = [
     TEMPLATES,
     QOS[0],
     QOS[1],
@@ -35,6 +35,8 @@ pub const KINDS: [&str; 24] = [
     "listeners",
     MEMBERS,
     "healthmonitors",
+    L7_POLICIES,
+    L7_RULES,
 ];
 pub const TEMPLATES: &str = "default_security_group_rules";
 pub const QOS: [&str; 4] =
@@ -50,6 +52,8 @@ pub const TRUNKS: &str = "trunks";
 const LOGS: &str = "logs";
 pub const BALANCERS: &str = "loadbalancers";
 pub const MEMBERS: &str = "members";
+pub const L7_POLICIES: &str = "l7policies";
+const L7_RULES: &str = "rules";
 const STATEFULNESS: &str = "security_groups_default_statefulness";
 
 /// The kinds that not every Neutron has, each with the extension that brings it.
@@ -89,6 +93,8 @@ pub fn parents(kind: &str) -> &'static [&'static str] {
         BALANCERS => &["vip_port_id"],
         "pools" | "listeners" => &["loadbalancer_id"],
         MEMBERS | "healthmonitors" => &["pool_id"],
+        L7_POLICIES => &["listener_id"],
+        L7_RULES => &["l7policy_id"],
         _ if QOS[1..].contains(&kind) => &["qos_policy_id"],
         _ => &[],
     }
@@ -119,7 +125,7 @@ pub async fn read(
     for kind in KINDS.into_iter().rev() {
         let is_octavias = rank(kind) >= rank(BALANCERS);
         let (service, path) = match (kind, octavia) {
-            (FORWARDINGS | MEMBERS, _) => continue,
+            (FORWARDINGS | MEMBERS | L7_POLICIES | L7_RULES, _) => continue,
             _ if QOS[1..].contains(&kind) => continue,
             (_, None) if is_octavias => continue,
             (_, Some(octavia)) if is_octavias => (octavia, format!("lbaas/{kind}")),
@@ -140,6 +146,9 @@ pub async fn read(
                 inner.1.into(),
                 read_nested(service, (&path, &rows), inner.1, progress).await?,
             );
+        }
+        if kind == "listeners" {
+            lists.extend(read_policies(service, &mut rows, progress).await?);
         }
         for policy in rows.iter_mut().filter(|_| kind == QOS[0]) {
             for mut rule in serde_json::from_value::<Vec<Attributes>>(
@@ -162,6 +171,29 @@ pub async fn read(
         defaults.into_iter().flatten().filter(|it| it.get("stateful") == Some(&json!(false)));
     lists.insert(STATEFULNESS.into(), stateless.collect());
     Ok(lists)
+}
+
+/// The L7 policies and their rules. A listener goes on naming any that is missing, and is then refused.
+async fn read_policies(
+    octavia: &Service,
+    listeners: &mut [Attributes],
+    progress: &ProgressBar,
+) -> Result<Lists> {
+    let mut named = Vec::from_iter(
+        listeners.iter_mut().filter_map(|it| it.get_mut(L7_POLICIES)?.as_array_mut()),
+    );
+    if named.iter().all(|it| it.is_empty()) {
+        return Ok(Lists::new());
+    }
+    let path = format!("lbaas/{L7_POLICIES}");
+    let mut policies = octavia.list(&path, L7_POLICIES, progress).await?.unwrap_or_default();
+    let rules = read_nested(octavia, (&path, &policies), L7_RULES, progress).await?;
+    policies.iter_mut().for_each(|it| _ = it.remove(L7_RULES));
+    let found = BTreeSet::from_iter(policies.iter().map(|it| text(it, "id")));
+    for list in &mut named {
+        list.retain(|it| it["id"].as_str().is_none_or(|id| !found.contains(id)));
+    }
+    Ok(Lists::from([(L7_POLICIES.into(), policies), (L7_RULES.into(), rules)]))
 }
 
 /// Those that have a list below each of `outer`.

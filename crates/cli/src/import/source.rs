@@ -111,10 +111,11 @@ impl Source {
         }
         for kind in KINDS {
             let mut rows = lists.remove(kind).unwrap_or_default();
-            // A pool can be shared only once its scope is.
+            // A pool can be shared only once its scope is, and an L7 policy gets its position only after those before it.
             rows.sort_by_cached_key(|row| {
                 (
                     text(row, "object_type") == "subnetpool",
+                    row.get("position").and_then(Value::as_u64),
                     [text(row, "created_at"), text(row, "id")].concat(),
                 )
             });

@@ -129,8 +129,9 @@ fn make_every_kind(cloud: &Cloud) -> Vec<String> {
     reads
 }
 
+/// A load balancer's proxies take root and HAProxy.
 fn write_fixtures(folder: &Path) {
-    let cloud = Cloud::up(CLUSTER);
+    let cloud = Cloud::up(&format!("{CLUSTER} --taps --web"));
     let reads = make_every_kind(&cloud);
     let listings = Value::from_iter(reads.iter().map(|path| (path, get(&cloud, path))));
     let backup = back_up(&cloud);

@@ -1,10 +1,14 @@
 //! The hosts that run load balancers' proxies: how many each has, what it last said of them, and whether it is lost.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{
-    Change, HostId, HostRef, Id, Object, ObjectRef, TenantId, proxy::ProxyReport,
+    Change, HostId, HostRef, Id, Object, ObjectRef, TenantId, Version, proxy::ProxyReport,
 };
 use meshgate_neutron::{
     Fitness, ProxyHost, Tenant, due_proxies,
@@ -121,6 +125,10 @@ impl View {
 #[derive(Debug, Default)]
 pub(crate) struct Keeper {
     unfit_since: BTreeMap<HostId, Duration>,
+    /// Each marked host's zone and fitness at the last round, and whether it had room.
+    offers: Vec<(HostId, String, Fitness, bool)>,
+    /// The tenants that need nothing until they or those change.
+    settled: BTreeMap<TenantId, Version>,
 }
 
 impl Keeper {
@@ -142,8 +150,29 @@ impl Keeper {
         let (view, settings) = (&*view, &Settings::default());
         let site = RequestContext { view, settings, random: &|| 0, unix_seconds, base_url: "" };
         let hosts = view.proxy_hosts(None);
-        let due =
-            view.tenants_with_proxies().filter(|it| !due_proxies(it, &hosts, &site).is_empty());
-        due.map(Tenant::id).collect()
+        let offer =
+            |it: &ProxyHost| (it.host.id, it.zone.clone(), it.fitness, it.load < it.capacity);
+        let offers = Vec::from_iter(hosts.iter().map(offer));
+        if offers != self.offers {
+            (self.offers, self.settled) = (offers, BTreeMap::new());
+        }
+        let marked = BTreeSet::from_iter(hosts.iter().map(|it| it.host.id));
+        let unmarked =
+            Vec::from_iter(view.proxies.by_host.keys().filter(|it| !marked.contains(it)));
+        let mut due = Vec::new();
+        for tenant in view.tenants_with_proxies() {
+            let (id, version) = (tenant.id(), tenant.head().version);
+            if self.settled.get(&id) == Some(&version) {
+                continue;
+            }
+            // These become due by the clock, or by what hosts report.
+            let mut waiting = unmarked.iter().map(|&&it| Key::ProxyOn(it)).chain([Key::Lingering]);
+            if !due_proxies(tenant, &hosts, &site).is_empty() {
+                due.push(id);
+            } else if waiting.all(|key| tenant.ids(key).next().is_none()) {
+                self.settled.insert(id, version);
+            }
+        }
+        due
     }
 }

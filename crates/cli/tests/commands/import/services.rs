@@ -84,6 +84,22 @@ fn a_dry_run_names_the_parts_of_qos_and_balancers_that_meshgate_lacks() {
 }
 
 #[test]
+fn l7_policies_and_their_rules_are_read_and_need_a_host_for_proxies() {
+    let (both, octavia) = start();
+    let (listener, policy) = (both.neutron.named("lbaas/listeners", "red"), new_id());
+    let rule = json!({"id": new_id(), "type": "PATH", "compare_type": "EQUAL_TO", "value": "/"});
+    both.set(
+        "lbaas/listeners",
+        "red",
+        json!({"protocol": "HTTP", "default_pool_id": null, "l7policies": [{"id": policy}]}),
+    );
+    let row = json!({"id": policy, "listener_id": listener["id"], "action": "REJECT", "rules": [{"id": rule["id"]}]});
+    both.neutron.edit("lbaas/l7policies", |rows| rows.push(row.clone()));
+    both.neutron.edit(&format!("lbaas/l7policies/{policy}/rules"), |rows| rows.push(rule.clone()));
+    both.import(&format!("{octavia} --dry-run")).expect(1, &["l7policies (2)", "meshgate proxies"]);
+}
+
+#[test]
 fn what_one_project_lends_is_deleted_only_after_the_others_have_let_go() {
     let (both, octavia) = start();
     both.import(&octavia).expect(0, &[]);

@@ -25,6 +25,7 @@ pub(super) fn require_no_loss(edit: &Edit<'_>) -> Result<()> {
             Resource::DefaultRule(it) if it.common.created_at == 0 => return None,
             // It has an address, and follows whichever port has that.
             Resource::Member(_) if edit.resource(id).is_some() => return None,
+            Resource::Port(it) if it.object.proxy().is_some() => return None,
             Resource::FloatingCopy(it) => ("Floating IP", it.source),
             _ if old.common()?.imported.is_some() => return None,
             _ => (COLLECTIONS.iter().find(|it| it.kind == old.kind())?.title, own),

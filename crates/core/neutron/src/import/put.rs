@@ -183,6 +183,7 @@ fn make_way(
     let (known, flag) = (edit.imported_id(uuid), |name| all.get(name).and_then(Value::as_bool));
     match (of.kind, known) {
         (Kind::Policy, None) => remove_twin(edit, caller, all),
+        (Kind::Port, _) => remove_proxies_at(edit, all),
         (Kind::QosPolicy, _) if flag("is_default") == Some(true) => {
             if let Some(old) = qos::default(edit).filter(|&it| edit.imported_as(it).is_some()) {
                 edit.put(old, QosPolicy { is_default: false, ..edit.copy(old)? });
@@ -191,6 +192,17 @@ fn make_way(
         _ => {}
     }
     Ok(())
+}
+
+/// Neutron may have given a port the address that a proxy has here. That is then made anew, at another.
+fn remove_proxies_at(edit: &mut Edit<'_>, port: &Attributes) {
+    let holder = |ip: &Value| {
+        let subnet = directory::locate_in(edit, ip["subnet_id"].as_str()?)?;
+        edit.find::<Port>(Key::Address(subnet, ip["ip_address"].as_str()?.parse().ok()?)).next()
+    };
+    let ips = port.get("fixed_ips").and_then(Value::as_array).into_iter().flatten();
+    let proxies = ips.filter_map(holder).filter(|it| it.1.object.proxy().is_some());
+    Vec::from_iter(proxies.map(|it| it.0)).into_iter().for_each(|id| edit.remove(id));
 }
 
 /// Neutron has no two policies alike, so an imported one that is like this new one has been deleted there.

@@ -15,6 +15,7 @@ mod pairs;
 mod pipeline;
 mod ports;
 mod prefixes;
+mod proxies;
 mod races;
 mod ranges;
 mod releases;
