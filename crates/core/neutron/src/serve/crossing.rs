@@ -39,7 +39,7 @@ impl Request {
             |uuid: &str| directory::locate(cloud, uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
             let gateway = fields.given("external_gateway_info");
-            ["remote_address_group_id", "port_id", "qos_policy_id"]
+            ["remote_address_group_id", "port_id", "qos_policy_id", "vip_qos_policy_id"]
                 .into_iter()
                 .chain(GROUP_NAMES)
                 .flat_map(|name| uuids(fields, name))

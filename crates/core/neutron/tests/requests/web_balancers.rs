@@ -400,7 +400,18 @@ fn a_vip_on_the_public_subnet_takes_one_address_and_shows_its_project_nothing_mo
         let found = api.get(&format!("lbaas/loadbalancers?vip_subnet_id={subnet}"));
         assert_eq!(found["loadbalancers"][0]["id"], made["id"]);
 
-        let port = api.show("port", &text(&made["vip_port_id"]));
+        let policy = api
+            .sign_in("admin")
+            .ok("POST qos/policies", json!({"policy": {"shared": true}}))["policy"]["id"]
+            .take();
+        let line = format!("PUT lbaas/loadbalancers/{}", text(&made["id"]));
+        let limited =
+            api.sign_in("alice").ok(&line, json!({"loadbalancer": {"vip_qos_policy_id": policy}}));
+        assert_eq!(limited["loadbalancer"]["vip_qos_policy_id"], policy);
+        let floating = api.sign_in("admin").get("floatingips?floating_ip_address=198.18.7.7");
+        assert_eq!(floating["floatingips"][0]["qos_policy_id"], policy);
+
+        let port = api.sign_in("alice").show("port", &text(&made["vip_port_id"]));
         let (router, inner) = (api.create("router", json!({})), &port["fixed_ips"][0]["subnet_id"]);
         api.refused(
             &format!("PUT routers/{router}/add_router_interface"),

@@ -40,7 +40,16 @@ fn create(rig: &mut Rig, project: &str) -> u16 {
     let (network, _) = rig.routed_network(project);
     let listener = json!({"protocol": "HTTP", "protocol_port": 80, "insert_headers": {"X-Forwarded-For": "true"}});
     let body = json!({"loadbalancer": {"vip_network_id": network, "listeners": [listener]}});
-    rig.run(0, write(project, "POST", "lbaas/loadbalancers", body, None)).response.status
+    let number = rig.submit(0, write(project, "POST", "lbaas/loadbalancers", body, None));
+    // A refusal for lack of room waits in case a host comes.
+    loop {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        if let Some(answer) = rig.answer(number) {
+            return answer.response.status;
+        }
+        rig.pass(50);
+    }
 }
 
 /// With a relay that goes on reporting, and a round of upkeep each second. Returns each host's load.

@@ -25,7 +25,7 @@ pub const PATH: &str = "/load-balancer";
 const MOUNTS: [&str; 2] = ["/load-balancer/v2", "/load-balancer/v2.0"];
 
 /// Clients choose what to ask for by this. Octavia's later versions add nothing that Meshgate has.
-const NEWEST_MINOR: u8 = 16;
+const NEWEST_MINOR: u8 = 27;
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()

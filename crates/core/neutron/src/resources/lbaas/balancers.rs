@@ -19,6 +19,7 @@ use crate::{
         networks::NETWORKS,
         ports::PORTS,
         public::is_external,
+        qos,
         subnets::SUBNETS,
     },
     state::{Common, Kind, Port, Subnet, lbaas::Balancer},
@@ -279,13 +280,16 @@ fn choose_address(
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
-    require_unused(
-        call.fields,
-        &["vip_qos_policy_id"],
-        "Only a VM's port can have a QoS policy; give one to each member's",
-    )?;
     require_unused(call.fields, &["vip_sg_ids"], "Use the listeners' allowed_cidrs")?;
     let mut balancer: Balancer = edit.copy(id)?;
+    match balancer.public_vip {
+        Some(floating_ip) => public::assign_qos(edit, floating_ip, call)?,
+        None => {
+            let why =
+                "Only a VIP on an external network takes one. Give it to the VIP's floating IP";
+            require_unused(call.fields, &["vip_qos_policy_id"], why)?;
+        }
+    }
     assign_up(call.fields, &mut balancer.object.up)?;
     edit.put(id, balancer);
     Ok(())
@@ -355,7 +359,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "vip_address": address,
         "vip_network_id": network,
         "vip_port_id": tenant.uuid(object.port),
-        "vip_qos_policy_id": null,
+        "vip_qos_policy_id": qos::show_id(view, public::qos_of(tenant, balancer)),
         "vip_sg_ids": [],
         "vip_subnet_id": subnet,
     }))

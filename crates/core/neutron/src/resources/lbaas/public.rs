@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::unsupported;
 use crate::{
-    Caller, Edit, Error, Role, Tenant,
+    Caller, Edit, Error, Request, Role, Tenant,
     http::{Fields, Result},
     resources::{
         Call, Collection,
@@ -124,6 +124,22 @@ fn free_range(tenant: &Tenant) -> Result<Ipv4Net> {
 /// Where the outside calls a balancer, if its VIP is on an external network.
 pub fn address_of(tenant: &Tenant, balancer: &Balancer) -> Option<PublicAddress> {
     Some(tenant.get::<FloatingIp>(balancer.public_vip?)?.public)
+}
+
+/// Applies `vip_qos_policy_id`, which is the floating IP's policy.
+pub fn assign_qos(edit: &mut Edit<'_>, floating_ip: Id, call: Call<'_>) -> Result<()> {
+    let Some(policy) = call.fields.get("vip_qos_policy_id") else { return Ok(()) };
+    let body = json!({"qos_policy_id": policy.empty_as_null().value});
+    Request::update(
+        edit,
+        &FLOATING_IPS,
+        floating_ip,
+        Call { fields: as_fields(&body)?, under: None, ..call },
+    )
+}
+
+pub fn qos_of(tenant: &Tenant, balancer: &Balancer) -> Option<Id> {
+    tenant.get::<FloatingIp>(balancer.public_vip?)?.qos_policy
 }
 
 /// Removes those parts, once the balancer's own ports have gone.
