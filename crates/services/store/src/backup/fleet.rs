@@ -85,10 +85,10 @@ impl Fleet {
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            anyhow::Ok(Self {
-                is_store_whole: false,
-                ..Self::parse(&meshgate_input::read_text(path)?)?
-            })
+            let text = meshgate_input::read_text(path)?;
+            let fleet = Self::parse(&text)?;
+            check_keys(&serde_json::from_str(&text)?)?;
+            anyhow::Ok(Self { is_store_whole: false, ..fleet })
         };
         read().with_context(|| format!("cannot use the fleet file {}", path.display()))
     }
@@ -105,6 +105,40 @@ impl Fleet {
     }
 }
 
+/// Those of a fleet file, and those that only the API's list of hosts has.
+const KEYS: [&str; 4] = ["hosts", "is_store_whole", "first_after_gap", "prepared"];
+const HOST_KEYS: [&str; 14] = [
+    "name",
+    "tunnel",
+    "role",
+    "zone",
+    "retirements",
+    "id",
+    "drained",
+    "connected",
+    "relay",
+    "applied",
+    "lag_ms",
+    "tenants",
+    "trouble",
+    "warnings",
+];
+
+/// A misspelt `retirements` would leave an earlier machine's certificate good.
+fn check_keys(file: &serde_json::Value) -> anyhow::Result<()> {
+    let hosts = file["hosts"].as_array().into_iter().flatten().map(|it| (it, &HOST_KEYS[..]));
+    for (object, known) in hosts.chain([(file, &KEYS[..])]) {
+        let mut keys = object.as_object().into_iter().flat_map(|it| it.keys());
+        if let Some(key) = keys.find(|it| !known.contains(&it.as_str())) {
+            anyhow::bail!(
+                "unknown key {key:?}; a file has `hosts`, each with {}",
+                HOST_KEYS[..5].join(", ")
+            );
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,6 +151,23 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         assert_eq!(Fleet::read(file.path()).unwrap().hosts[0].host.name, "h");
+    }
+
+    #[test]
+    fn a_misspelt_key_is_refused_and_each_of_the_apis_is_not() {
+        let read = |text: String| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, text).unwrap();
+            Fleet::read(file.path()).map(drop).map_err(|error| format!("{error:#}"))
+        };
+        let misspelt = format!(r#"{{"hosts": [{}]}}"#, HOST.replace("\"id\"", "\"retirement\""));
+        assert!(read(misspelt).unwrap_err().contains(r#"unknown key "retirement""#));
+        assert!(read(format!(r#"{{"hosts": [], "gateways": [{HOST}]}}"#)).is_err());
+        let rest = r#""id": 7, "connected": true, "applied": 1, "lag_ms": 0, "tenants": 0, "trouble": "x""#;
+        let listed =
+            format!(r#"{{"hosts": [{}], "first_after_gap": 1}}"#, HOST.replace(r#""id": 7"#, rest));
+        let listed: meshgate_wire::operator::Hosts = serde_json::from_str(&listed).unwrap();
+        assert_eq!(read(serde_json::to_string(&listed).unwrap()), Ok(()));
     }
 
     #[test]
