@@ -45,6 +45,9 @@ pub struct Args {
     /// trusts [default: the --nova-auth file]
     #[arg(long, value_name = "FILE", requires = "keystone_url")]
     pub keystone_auth: Option<PathBuf>,
+    /// The roles at Keystone of which an X-Service-Token needs one, as Neutron's `service_token_roles`
+    #[arg(long, value_name = "ROLE,...", value_delimiter = ',', default_value = "service")]
+    pub service_token_roles: Vec<String>,
     /// Send events about ports, such as network-vif-plugged, to this Nova: https://nova:8774/v2.1
     #[arg(long, value_name = "URL", requires = "nova_auth")]
     pub nova_url: Option<reqwest::Url>,

@@ -70,6 +70,8 @@ pub struct Keystone {
     client: reqwest::Client,
     tokens_url: String,
     account: Option<Account>,
+    /// Any of these makes a service token.
+    service_roles: Vec<String>,
     own_token: Mutex<Option<String>>,
     cache: Mutex<HashMap<Vec<u8>, Cached>>,
     /// Requests with one token share one call, in each round since its last answer.
@@ -116,8 +118,8 @@ impl Token {
         self.expires_at <= Timestamp::now()
     }
 
-    fn is_services(&self) -> bool {
-        self.roles.iter().any(|role| role.name == "service")
+    fn has_any_of(&self, roles: &[String]) -> bool {
+        self.roles.iter().any(|role| roles.contains(&role.name))
     }
 
     fn allows(&self, request: &Presented<'_>) -> bool {
@@ -145,8 +147,14 @@ impl Token {
 }
 
 impl Keystone {
-    pub fn new(client: reqwest::Client, url: &str, account: Option<Account>) -> Self {
+    pub fn new(
+        client: reqwest::Client,
+        url: &str,
+        account: Option<Account>,
+        service_roles: Vec<String>,
+    ) -> Self {
         Self {
+            service_roles,
             client,
             tokens_url: tokens_url(url),
             account,
@@ -167,7 +175,9 @@ impl Keystone {
     ) -> anyhow::Result<Option<Principal>> {
         if let Some(service) = request.service_token {
             let found = self.validate(service, None, source).await?;
-            if !found.is_some_and(|token| token.is_services() && !token.has_expired()) {
+            if !found
+                .is_some_and(|token| token.has_any_of(&self.service_roles) && !token.has_expired())
+            {
                 return Ok(None);
             }
         }

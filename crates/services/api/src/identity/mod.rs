@@ -133,7 +133,12 @@ impl Identity {
         let file = args.keystone_auth.as_ref().or(args.nova_auth.as_ref());
         let account = file.map(|file| Account::read(file)).transpose()?;
         let keystone = match &args.keystone_url {
-            Some(url) => Some(Keystone::new(openstack_client()?, url.as_str(), account)),
+            Some(url) => Some(Keystone::new(
+                openstack_client()?,
+                url.as_str(),
+                account,
+                args.service_token_roles.clone(),
+            )),
             None => None,
         };
         Ok(Self { users: Users::load(&args.users)?, logins: Logins::default(), keystone })
