@@ -8,13 +8,14 @@ use std::net::{IpAddr, Ipv4Addr};
 use meshgate_neutron::import::Attributes;
 use serde_json::Value;
 
-use super::kinds::{BALANCERS, Lists, PORTS, ROUTERS};
+use super::kinds::{BALANCERS, Lists, PORTS, ROUTERS, RULES};
 use super::simplify::{INTERFACES, is_amphoras, named_balancer};
 use super::source::{owner, text};
 
 pub const ROUTED_SUBNETS: &str = "routed_subnets";
 pub const UNREACHED_MEMBERS: &str = "unreached_members";
 pub const CROWDED_ROUTERS: &str = "crowded_routers";
+pub const PORTLESS_PROTOCOLS: &str = "portless_protocols";
 pub const UNLEASED_HARDWARE: &str = "unleased_hardware";
 
 /// How many VMs the NAT ranges of one public address serve, with a margin.
@@ -29,6 +30,7 @@ pub fn find(lists: &Lists) -> Vec<(String, &'static str, String)> {
         .chain(vips)
         .chain(members)
         .chain(crowded_routers(lists).into_iter().map(|it| (CROWDED_ROUTERS, it)))
+        .chain(portless_protocols(lists).into_iter().map(|it| (PORTLESS_PROTOCOLS, it)))
         .chain(unleased_hardware(lists).into_iter().map(|it| (UNLEASED_HARDWARE, it)))
         .map(|(word, it)| (owner(it).into(), word, text(it, "id").into()))
         .collect()
@@ -45,6 +47,9 @@ pub fn explain(word: &str) -> &'static str {
             "It has its address by a pair, has no way to its load balancer's VIP, or its security groups do not admit that."
         }
         CROWDED_ROUTERS => "It needs a public address for every 100 VMs, and too few are free.",
+        PORTLESS_PROTOCOLS => {
+            "Its rules name GRE, ESP or the like for the outside, which only a floating IP carries."
+        }
         UNLEASED_HARDWARE => {
             "Its subnet has DHCP, but its packets pass no agent that could answer."
         }
@@ -150,6 +155,51 @@ fn free_addresses(lists: &Lists, network: &str) -> u64 {
         Some(u64::from(end.checked_sub(start)?) + 1 - used.range(start..=end).count() as u64)
     };
     pools.filter_map(free).sum()
+}
+
+/// The ports that leave by source NAT, and whose rules name a protocol that it does not carry. A rule for all protocols shows nothing.
+fn portless_protocols(lists: &Lists) -> Vec<&Attributes> {
+    const NAMES: [&str; 12] = [
+        "gre",
+        "47",
+        "esp",
+        "50",
+        "sctp",
+        "132",
+        "dccp",
+        "33",
+        "udplite",
+        "136",
+        "ipv6-encap",
+        "41",
+    ];
+    let is_inside = |it: ipnet::Ipv4Net| it.addr().is_private();
+    let rules = all(lists, RULES).iter().filter(|it| {
+        NAMES.contains(&text(it, "protocol").to_lowercase().as_str())
+            && text(it, "ethertype") != "IPv6"
+            && text(it, "remote_group_id").is_empty()
+            && !text(it, "remote_ip_prefix").parse().is_ok_and(is_inside)
+    });
+    let groups = HashSet::<_>::from_iter(rules.map(|it| text(it, "security_group_id")));
+    let floating =
+        HashSet::<_>::from_iter(all(lists, "floatingips").iter().map(|it| text(it, "port_id")));
+    let routers = by_id(lists, ROUTERS);
+    let has_snat = |port: &&Attributes| {
+        let gateway =
+            routers.get(text(port, "device_id")).and_then(|it| it.get("external_gateway_info"));
+        gateway.is_some_and(|it| it.is_object() && it["enable_snat"] != false)
+    };
+    let ports = all(lists, PORTS);
+    let subnets =
+        ports.iter().filter(has_snat).flat_map(|it| entries(it, "fixed_ips", "subnet_id"));
+    let subnets = HashSet::<_>::from_iter(subnets);
+    let is_lost = |port: &&Attributes| {
+        let own = port.get("security_groups").and_then(Value::as_array).into_iter().flatten();
+        own.filter_map(Value::as_str).any(|it| groups.contains(it))
+            && !floating.contains(text(port, "id"))
+            && entries(port, "fixed_ips", "subnet_id").any(|it| subnets.contains(it))
+    };
+    ports.iter().filter(is_lost).collect()
 }
 
 /// The bare-metal and SR-IOV ports whose leases Neutron's DHCP server may be renewing.

@@ -261,6 +261,22 @@ fn a_router_whose_vms_need_more_public_addresses_than_are_free_is_a_loss() {
 }
 
 #[test]
+fn a_port_whose_rules_name_gre_for_the_outside_is_a_loss_without_a_floating_ip() {
+    let both = Move::new();
+    let group = both.neutron.named("ports", "red-0")["security_groups"][0].take();
+    both.neutron.edit("floatingips", Vec::clear);
+    both.import("--dry-run").expect(0, &[]);
+    both.neutron.edit("security-group-rules", |rows| {
+        let like = rows.iter().find(|it| it["security_group_id"] == group).unwrap();
+        let gre = json!({"id": new_id(), "protocol": "gre", "ethertype": "IPv4", "remote_group_id": null,
+            "remote_ip_prefix": "198.51.100.0/24", "port_range_min": null, "port_range_max": null});
+        rows.push(changed(like, gre));
+    });
+    both.import("--dry-run").expect(1, &["portless_protocols"]);
+    both.import("--dry-run --accept portless_protocols").expect(0, &[]);
+}
+
+#[test]
 fn a_machine_that_would_get_no_more_leases_is_a_loss() {
     let both = Move::new();
     let network = changed(

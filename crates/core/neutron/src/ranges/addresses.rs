@@ -42,9 +42,8 @@ pub(crate) fn match_count(edit: &mut Edit<'_>, router: Id) -> Result<(), Error> 
             Error::conflict("OverQuota", message)
         })?;
     }
-    let empty = Vec::from_iter(
-        further.into_iter().rev().filter(|&it| edit.nat_space.of(it).free == Blocks::ALL),
-    );
+    let empty =
+        Vec::from_iter(further.into_iter().rev().filter(|&it| edit.nat_space.of(it).is_unused()));
     let Some(surplus) = empty.get(..held.saturating_sub(wanted)) else {
         let used = held - empty.len();
         let message = format!(
@@ -181,7 +180,8 @@ fn surplus(tenant: &Tenant, router: Id) -> Vec<IpAddr> {
     let room: u32 = open(tenant, router).map(|it| free(it).saturating_sub(GROWTH_BLOCKS)).sum();
     let whole = Blocks::ALL - GROWTH_BLOCKS;
     let spare = room.saturating_sub(Blocks::ALL / 2 - GROWTH_BLOCKS) / whole;
-    let empty = tenant.nat_space.open(router).filter(|&address| free(address) == Blocks::ALL);
+    let empty =
+        tenant.nat_space.open(router).filter(|&address| tenant.nat_space.of(address).is_unused());
     empty.rev().take(spare as usize).collect()
 }
 

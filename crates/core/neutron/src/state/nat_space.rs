@@ -3,18 +3,22 @@
 use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
-use meshgate_model::Id;
+use meshgate_model::{Id, RESERVED_PORTS};
 
 /// Ranges are whole, aligned blocks of this many ports.
 pub(crate) const BLOCK_PORTS: u32 = meshgate_model::NAT_BLOCK_PORTS as u32;
 
-/// Ports below this are never used: servers treat them as privileged.
+/// Ports below this are in no block: servers treat them as privileged.
 pub(crate) const FIRST_PORT: u32 = 1024;
 
 /// The free blocks that each address keeps for the VMs that are on it, so that they can grow without a second address.
 pub(crate) const GROWTH_BLOCKS: u32 = 128;
 
 const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
+
+/// A VM that needs reserved ports gets this many, so 64 VMs of an address can.
+const RESERVED_RANGE_PORTS: u16 = 8;
+const RESERVED_RANGES: usize = 512 / RESERVED_RANGE_PORTS as usize;
 
 /// A router can have a thousand addresses, nearly all full, so nothing here walks them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,13 +38,20 @@ pub(crate) struct NatSpace {
 pub(crate) struct Blocks {
     /// A count, because a stored change may list a block's new owner before its old one.
     owners: [u8; BLOCKS],
+    /// The same for the ranges of reserved ports.
+    reserved: [u8; RESERVED_RANGES],
     /// How many blocks are free.
     pub free: u32,
     /// The most free blocks in a row.
     pub longest: u32,
 }
 
-static UNUSED: Blocks = Blocks { owners: [0; BLOCKS], free: Blocks::ALL, longest: Blocks::ALL };
+static UNUSED: Blocks = Blocks {
+    owners: [0; BLOCKS],
+    reserved: [0; RESERVED_RANGES],
+    free: Blocks::ALL,
+    longest: Blocks::ALL,
+};
 
 impl NatSpace {
     pub fn of(&self, address: IpAddr) -> &Blocks {
@@ -52,10 +63,16 @@ impl NatSpace {
         let block = |port: u16| (u32::from(port).saturating_sub(FIRST_PORT) / BLOCK_PORTS) as usize;
         let blocks =
             Arc::make_mut(self.used.entry(address).or_insert_with(|| UNUSED.clone().into()));
-        let counts = blocks.owners.get_mut(block(*ports.start())..=block(*ports.end()));
+        let reserved = |port: u16| {
+            usize::from(port.saturating_sub(*RESERVED_PORTS.start()) / RESERVED_RANGE_PORTS)
+        };
+        let counts = match u32::from(*ports.end()) < FIRST_PORT {
+            true => blocks.reserved.get_mut(reserved(*ports.start())..=reserved(*ports.end())),
+            false => blocks.owners.get_mut(block(*ports.start())..=block(*ports.end())),
+        };
         counts.into_iter().flatten().for_each(|count| *count = count.saturating_add_signed(owners));
         blocks.add_up();
-        if blocks.free == Blocks::ALL {
+        if blocks.is_unused() {
             self.used.remove(&address);
         }
         self.note_room(address);
@@ -101,6 +118,16 @@ impl NatSpace {
 impl Blocks {
     pub const ALL: u32 = BLOCKS as u32;
 
+    /// Whether no port at all is taken.
+    pub fn is_unused(&self) -> bool {
+        self.free == Self::ALL && self.reserved == UNUSED.reserved
+    }
+
+    /// The first and last port of the highest range of reserved ones that is free. Firewalls on the way block more of the lower.
+    pub fn free_reserved(&self) -> Option<(u16, u16)> {
+        self.reserved.iter().rposition(|&owners| owners == 0).map(reserved_ports)
+    }
+
     /// The first and last port of the lowest `count` free blocks in a row.
     pub fn first_fit(&self, count: u32) -> Option<(u16, u16)> {
         let (start, _) = self.gaps().find(|&(_, size)| size >= count)?;
@@ -117,14 +144,15 @@ impl Blocks {
         })
     }
 
-    /// The first and last port of each run of blocks that are not free.
+    /// The first and last port of each run of blocks that are not free, and of the reserved ports if any of those is taken.
     pub fn taken(&self) -> impl Iterator<Item = (u16, u16)> {
         let mut next = FIRST_PORT;
-        self.owners.chunk_by(|a, b| (*a == 0) == (*b == 0)).filter_map(move |run| {
+        let blocks = self.owners.chunk_by(|a, b| (*a == 0) == (*b == 0)).filter_map(move |run| {
             let first = next;
             next += run.len() as u32 * BLOCK_PORTS;
             (run[0] > 0).then_some((first as u16, (next - 1) as u16))
-        })
+        });
+        blocks.chain((self.reserved != UNUSED.reserved).then(|| RESERVED_PORTS.into_inner()))
     }
 
     fn add_up(&mut self) {
@@ -150,6 +178,11 @@ fn leading(counts: &[u8], fit: impl Fn(u8) -> bool) -> usize {
     let all_fit = |some: &&[u8; AT_ONCE]| some.iter().fold(true, |all, &count| all & fit(count));
     let whole = counts.as_chunks().0.iter().take_while(all_fit).count() * AT_ONCE;
     whole + counts[whole..].iter().take_while(|&&count| fit(count)).count()
+}
+
+fn reserved_ports(index: usize) -> (u16, u16) {
+    let first = RESERVED_PORTS.start() + index as u16 * RESERVED_RANGE_PORTS;
+    (first, first + RESERVED_RANGE_PORTS - 1)
 }
 
 fn ports_of(start: u32, count: u32) -> Option<(u16, u16)> {
