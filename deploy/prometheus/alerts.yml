@@ -191,6 +191,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A device of --physical-network on {{ $labels.instance }} is down or gone. Guests there cannot reach that network."
+      - alert: MeshgateFlavorLimitsIgnored
+        expr: meshgate_agent_guests_with_flavor_limits > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Guests on {{ $labels.instance }} have a flavor with quota:vif_* limits, which do not apply. Give their ports a QoS policy."
       - alert: MeshgateHookMissing
         expr: meshgate_agent_hook_missing > 0
         for: 1m

@@ -7,7 +7,7 @@ use etherparse::{
     IpHeaders, IpNumber, Ipv4Header, Ipv6Extensions, Ipv6Header, Ipv6RawExtHeader, PacketBuilder,
     checksum::Sum16BitWords,
 };
-use meshgate_wire::offload::{Burst, Framing, expand, expand_bare};
+use meshgate_wire::offload::{Burst, Framing, expand, expand_bare, is_big, split_big};
 
 /// From `linux/virtio_net.h`.
 const GSO_TCPV4: u8 = 1;
@@ -177,6 +177,35 @@ fn tcp_and_udp_in_a_guests_tunnel_are_cut_by_the_inner_header() {
         let piece = |(n, data)| case.packet(data, u32::from(n) * 1_000, n);
         let expected = (0..).zip(data.chunks(1_000)).map(piece).collect();
         assert!(pieces(case.read(&data, 1_000)) == Some(expected), "{case:?}");
+    }
+}
+
+#[test]
+fn big_tcp_of_either_family_is_cut_as_any_other() {
+    let data: Vec<u8> = (0..300_500).map(|it| (it % 251) as u8).collect();
+    for (family, has_option) in [(Family::V4, false), (Family::V6, false), (Family::V6, true)] {
+        let case = Case { tunnel: Tunnel::None, family, is_tcp: true };
+        let mut read = [case.read(&[], 1_000), data.clone()].concat();
+        let packet = &mut read[10..];
+        if family == Family::V4 {
+            packet[2..4].fill(0);
+            packet[10..12].fill(0);
+            let sum = Sum16BitWords::new().add_slice(&packet[..20]).ones_complement();
+            packet[10..12].copy_from_slice(&sum.to_ne_bytes());
+        } else {
+            packet[4..6].fill(0);
+        }
+        if has_option {
+            (read[16], read[6]) = (0, read[6] + 8);
+            let length = (data.len() as u32 + 28).to_be_bytes();
+            read.splice(50..50, [6, 0, 0xc2, 4].into_iter().chain(length));
+        }
+        let mut all = Vec::new();
+        assert!(is_big(&read) && Burst::from_device(&mut read, Framing::Ip).is_none());
+        split_big(&mut read, Framing::Ip, |it| all.extend(pieces(it.to_vec()).unwrap())).unwrap();
+        // Each part begins with the next identification.
+        let piece = |(n, data): (u16, _)| case.packet(data, u32::from(n) * 1_000, n / 65 + n % 65);
+        assert!(all == Vec::from_iter((0..).zip(data.chunks(1_000)).map(piece)), "{case:?}");
     }
 }
 

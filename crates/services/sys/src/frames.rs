@@ -77,7 +77,7 @@ impl Frames {
             let bytes;
             (bytes, rest) = std::mem::take(&mut rest).split_at_mut(length);
             let from = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-            Received { from, bytes, waited: now.saturating_sub(came), tag }
+            Received { from, bytes, waited: now.saturating_sub(came), tag, is_congested: false }
         })
     }
 

@@ -65,6 +65,16 @@ pub fn attach(name: &str, kind: Kind) -> io::Result<File> {
     Ok(device)
 }
 
+/// Lets a device take packets of that length.
+pub fn set_mtu(name: &str, mtu: u16) -> io::Result<()> {
+    let mut request = request_for(name);
+    request.ifr_ifru.ifru_mtu = mtu.into();
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    // SAFETY: this request reads one `ifreq`, whose name ends in a zero.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFMTU as _, &raw const request) })
+        .map(drop)
+}
+
 /// Makes a TUN device that the kernel deletes, with its routes, when the process ends.
 pub fn make_transient(name: &str) -> io::Result<File> {
     open(name, Kind::Tun)

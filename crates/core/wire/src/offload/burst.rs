@@ -11,7 +11,7 @@ use super::{
     segment::{IpHeader, advance_tcp},
 };
 use crate::packet::{
-    ETHERNET_BYTES, IPV4_BYTES, IPV6_BYTES, TCP_BYTES, TcpFlags, be32, protocol, put16, vlan,
+    ETHERNET_BYTES, IPV4_BYTES, IPV6_BYTES, TCP_BYTES, TcpFlags, be32, ecn, protocol, put16, vlan,
 };
 
 /// If its head does not pass at once, all of a burst is decided in one go. So it must not be too long.
@@ -90,6 +90,7 @@ impl Burst {
         let is_plain = ip.end - ip.at == if ip.is_ipv6 { IPV6_BYTES } else { IPV4_BYTES }
             && (ip.is_ipv6 || frame[ip.at + 6] & DONT_FRAGMENT != 0)
             && tcp[FLAGS_AT] & !(TcpFlags::PSH.0 | ECE) == TcpFlags::ACK.0
+            && frame.len() - if ip.is_ipv6 { ip.end } else { ip.at } <= u16::MAX.into()
             && (ip.end + TCP_BYTES..frame.len()).contains(&data_at);
         is_plain.then(|| {
             let mut headers = [0; MAX_HEADER_BYTES];
@@ -173,6 +174,11 @@ impl Burst {
     /// What follows its head.
     pub fn tail(&self) -> Tail {
         self.tail
+    }
+
+    /// The [ECN bits](ecn::of) of all its Ethernet frames.
+    pub fn ecn(&self) -> u8 {
+        ecn::of(&self.headers)
     }
 
     /// Where the data is in each of its frames.

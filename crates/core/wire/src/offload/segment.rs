@@ -14,10 +14,10 @@ use crate::packet::{
 };
 
 /// A guest chooses the segment size. This keeps one read from becoming 65,000 packets.
-const MAX_SEGMENTS: usize = 1024;
+pub(super) const MAX_SEGMENTS: usize = 1024;
 
 /// Every piece gets a copy of all the headers, so they must be short.
-const MAX_HEADER_BYTES: usize = 512;
+pub(super) const MAX_HEADER_BYTES: usize = 512;
 
 const IPV6_BYTES: usize = 40;
 const HOP_BY_HOP_OPTIONS: u8 = 0;
@@ -125,14 +125,18 @@ impl IpHeader {
     /// The header at this place, if it is that of a whole packet which ends with the frame.
     pub fn parse(frame: &[u8], at: usize) -> Option<Self> {
         let packet = frame.get(at..).filter(|it| it.len() >= IPV4_BYTES)?;
+        // BIG TCP writes zero for a length that does not fit.
+        let has_length = |at, length: usize| be16(packet, at) == u16::try_from(length).unwrap_or(0);
         match packet[0] {
-            0x45..=0x4f if usize::from(be16(packet, 2)) == packet.len() => {
+            0x45..=0x4f if has_length(2, packet.len()) => {
                 let header = packet.get(..usize::from(packet[0] & 0xf) * 4)?;
                 let is_whole = be16(header, 6) & 0x3fff == 0;
                 let it = Self { at, end: at + header.len(), is_ipv6: false, protocol: header[9] };
                 (is_whole && Sum::of(header).checksum() == 0).then_some(it)
             }
-            0x60..=0x6f if usize::from(be16(packet, 4)) + IPV6_BYTES == packet.len() => {
+            0x60..=0x6f
+                if packet.len().checked_sub(IPV6_BYTES).is_some_and(|it| has_length(4, it)) =>
+            {
                 let (mut end, mut protocol) = (at + IPV6_BYTES, packet[6]);
                 while matches!(protocol, HOP_BY_HOP_OPTIONS | DESTINATION_OPTIONS) {
                     let &[next, length] = frame.get(end..)?.first_chunk()?;

@@ -6,6 +6,7 @@
 mod arp;
 pub mod checksum;
 mod dns;
+pub mod ecn;
 mod ethernet;
 mod ip;
 mod ipv4;

@@ -17,6 +17,8 @@ pub struct Domain<'a> {
     /// That of the last run that was named. It is this run's only if the hook has just put it there.
     pub name: Option<Name>,
     pub taps: Vec<String>,
+    /// A NIC has libvirt's own limit, or Nova's notes on the flavor name one.
+    pub has_flavor_limits: bool,
     /// Where a name goes, and whether that is outside any `<metadata>`.
     slot: (Range<usize>, bool),
 }
@@ -43,12 +45,19 @@ impl<'a> Domain<'a> {
         let devices = child(root, "devices");
         let nics =
             devices.iter().flat_map(Node::children).filter(|it| it.has_tag_name("interface"));
+        let is_limit = |it: Node| {
+            it.has_tag_name("extraSpec")
+                && it.attribute("name").is_some_and(|it| it.starts_with("quota:vif_"))
+        };
+        let has_flavor_limits = nics.clone().any(|nic| child(nic, "bandwidth").is_some())
+            || metadata.is_some_and(|it| it.descendants().any(is_limit));
         let taps = nics.filter_map(|nic| child(nic, "target")?.attribute("dev"));
         Ok(Self {
             xml,
             uuid: uuid.text().unwrap_or_default().trim().parse()?,
             name: run.and_then(|run| run.attribute("name")?.parse().ok()),
             taps: taps.filter(|it| it.starts_with("tap")).map(str::to_owned).collect(),
+            has_flavor_limits,
             slot,
         })
     }
@@ -78,6 +87,22 @@ mod tests {
             </devices></domain>",
             Uuid::max()
         )
+    }
+
+    #[test]
+    fn a_flavors_limit_is_noticed_on_a_nic_and_in_novas_notes() {
+        let spec = |name| {
+            guest(&format!(
+                "<metadata><n:extraSpec xmlns:n='n' name='{name}'>9</n:extraSpec></metadata>"
+            ))
+        };
+        let on_nic = guest("")
+            .replace("<target dev='tap1'/>", "<bandwidth><inbound average='9'/></bandwidth>");
+        let all = [on_nic, spec("quota:vif_inbound_average"), spec("quota:cpu_shares"), guest("")];
+        assert_eq!(
+            all.map(|it| Domain::parse(&it).unwrap().has_flavor_limits),
+            [true, true, false, false]
+        );
     }
 
     #[test]

@@ -88,7 +88,14 @@ fn on_operation(
             let ifindex = meshgate_sys::tun::index(name);
             ReportedDevice { name: name.clone(), ifindex, taken: false, opened_as: None }
         });
-        Report { run, start, process, devices: devices.collect(), server: Some(domain.uuid) }
+        Report {
+            run,
+            start,
+            process,
+            devices: devices.collect(),
+            server: Some(domain.uuid),
+            has_flavor_limits: domain.has_flavor_limits,
+        }
     };
     match operation {
         "migrate" | "restore" => {

@@ -19,7 +19,9 @@ use meshgate_sys::{
     Frames,
     udp::{Inbox, Received},
 };
-use meshgate_wire::offload::{Burst, expand, expand_bare, finish_single, is_single, restore_tag};
+use meshgate_wire::offload::{
+    Burst, expand, expand_bare, finish_single, is_big, is_single, restore_tag, split_big,
+};
 
 use self::{
     dispatch::Dispatcher,
@@ -269,13 +271,21 @@ impl Intake {
                 let packet = Packet { doubt, tail, ..Packet::new(origin, bytes, came) };
                 self.dispatcher.take(packet, access);
             };
-            let cut = if is_bare {
-                expand_bare(bytes, device.offers_ufo, &mut self.scratch, |it| take(it, None))
-            } else if let Some((burst, head, data)) = Burst::from_device(bytes, device.framing) {
-                take(head, Some((&burst, &Pieces::from_iter(data.chunks(burst.step())))));
-                Ok(())
-            } else {
-                expand(bytes, device.framing, &mut self.scratch, |it| take(it, None))
+            let mut cut_up = |read: &mut [u8]| {
+                if is_bare {
+                    expand_bare(read, device.offers_ufo, &mut self.scratch, |it| take(it, None))
+                } else if let Some((burst, head, data)) = Burst::from_device(read, device.framing) {
+                    take(head, Some((&burst, &Pieces::from_iter(data.chunks(burst.step())))));
+                    Ok(())
+                } else {
+                    expand(read, device.framing, &mut self.scratch, |it| take(it, None))
+                }
+            };
+            let cut = match !is_bare && is_big(bytes) {
+                true => split_big(bytes, device.framing, |it| {
+                    malformed += u64::from(cut_up(it).is_err())
+                }),
+                false => cut_up(bytes),
             };
             malformed += u64::from(cut.is_err());
         }

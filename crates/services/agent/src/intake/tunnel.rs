@@ -5,6 +5,7 @@ use std::time::Duration;
 use meshgate_sys::udp::Received;
 use meshgate_wire::{
     offload::{Burst, Framing},
+    packet::ecn,
     tunnel::{HEADER_BYTES, Sealed, has_same_key, is_followed_by, open_with, sender_of},
 };
 use smallvec::SmallVec;
@@ -44,7 +45,8 @@ pub(super) fn take_all<'a, R: Role>(
         let next = datagrams.peek();
         let may_join = next.is_some_and(|next| may_join(&datagram, next));
         let has_company = may_join || next.is_some() && access.takes_batches();
-        if batch.is_empty() && !has_company {
+        // A mark goes into the frame, so that must be decrypted here.
+        if batch.is_empty() && !has_company && !datagram.is_congested {
             dispatcher.take(packet(&mut datagram, began), access);
             continue;
         }
@@ -83,6 +85,9 @@ fn take_batch<R: Role>(
         let open = |it: &mut Received| open_with(key.as_ref()?, it.bytes).ok();
         let authentic = run.iter_mut().map_while(open).count();
         let (mut decrypted, others) = run.split_at_mut(authentic);
+        for marked in decrypted.iter_mut().filter(|it| it.is_congested) {
+            ecn::mark(&mut marked.bytes[HEADER_BYTES..]);
+        }
         while let Some((head, rest)) = decrypted.split_first_mut() {
             let burst = join(head, rest);
             let head = Packet { is_decrypted: true, ..packet(head, began) };

@@ -11,8 +11,8 @@ use std::{
 use meshgate_datapath::Delayed;
 use meshgate_wire::{
     offload::{Burst, Framing, Tail, VIRTIO_BYTES},
-    packet::vlan,
-    tunnel::{Sealer, is_control, path_of},
+    packet::{ecn, vlan},
+    tunnel::{Outgoing, Sealer, is_control, path_of},
 };
 use smallvec::SmallVec;
 
@@ -98,11 +98,12 @@ impl Outbound {
         if source == Source::ControlSocket { &self.control } else { &self.data }.as_ref()
     }
 
-    pub fn send(&mut self, to: SocketAddr, datagram: &[u8]) {
+    pub fn send(&mut self, to: SocketAddr, Outgoing { datagram, clear }: Outgoing<'_>) {
         // It must not overtake earlier packets of its flow.
         self.seal_waiting();
         let socket = self.socket_for(datagram);
-        socket.send(to, &[datagram]);
+        let ecn = if is_control(datagram) { 0 } else { ecn::of(clear) };
+        socket.send_with_ecn(to, ecn, &[datagram]);
         self.is_full |= socket.is_half_full();
     }
 
@@ -201,7 +202,7 @@ impl Outbound {
                 let outbox = self.path(sealer.path()).outbox_for(to);
                 for (index, data) in data.enumerate() {
                     let write = |out: &mut _| burst.write_segment(index, data, out);
-                    outbox.push_with(to, |out| sealer.seal(out, write));
+                    outbox.push_with_ecn(to, burst.ecn(), |out| sealer.seal(out, write));
                 }
                 self.is_full |= outbox.is_half_full();
             }

@@ -85,8 +85,10 @@ impl Sharing {
 
 /// Each packet of a datagram from another agent, as if it had come alone.
 #[inline]
-pub fn unshare(Received { from, bytes, waited, tag }: Received) -> impl Iterator<Item = Received> {
-    packets_in(bytes).map(move |bytes| Received { from, bytes, waited, tag })
+pub fn unshare(
+    Received { from, bytes, waited, tag, is_congested }: Received,
+) -> impl Iterator<Item = Received> {
+    packets_in(bytes).map(move |bytes| Received { from, bytes, waited, tag, is_congested })
 }
 
 #[cfg(test)]

@@ -27,6 +27,9 @@ pub struct Report {
     /// The `device_id` of the guest's ports, by which a device that is attached later finds the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub server: Option<Uuid>,
+    /// The guest's flavor limits its bandwidth, which only a QoS policy can do here.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_flavor_limits: bool,
 }
 
 /// Where a run's memory came from.

@@ -78,6 +78,14 @@ impl Reports {
         self.entries.is_empty()
     }
 
+    /// How many running guests have a flavor that limits their bandwidth.
+    pub fn with_flavor_limits(&self) -> usize {
+        self.entries
+            .values()
+            .filter(|it| it.process.is_some() && it.report.has_flavor_limits)
+            .count()
+    }
+
     /// Returns whether the folder has changed. If it has not, this is one system call.
     pub fn read_new(&mut self) -> bool {
         let mut has_changed = false;
@@ -122,6 +130,10 @@ impl Reports {
         if report.run.host != self.host {
             let (theirs, own) = (&report.run.host, &self.host);
             return Err(io::Error::other(format!("it names the host {theirs}, and this is {own}")));
+        }
+        if report.has_flavor_limits {
+            let server = report.server.unwrap_or_default();
+            tracing::warn!(%server, "its flavor's quota:vif_* limits do not apply; give its ports a QoS policy");
         }
         let process = report.process.open()?;
         process.iter().try_for_each(|it| Source::Links.watch(it, &self.registry))?;

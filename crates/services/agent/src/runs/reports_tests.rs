@@ -33,7 +33,14 @@ impl Site {
         };
         let (run, process) = (Name::first("a"), Process::with_pid(pid).unwrap());
         let devices = vec![device("tap1", Some(7)), device("tap2", None)];
-        let report = Report { run, start, process, devices, server: Some(Uuid::max()) };
+        let report = Report {
+            run,
+            start,
+            process,
+            devices,
+            server: Some(Uuid::max()),
+            has_flavor_limits: false,
+        };
         report.submit(&self.folder()).unwrap();
         Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }

@@ -18,8 +18,11 @@ const BATCH_MESSAGES: usize = 16;
 /// A batch should have about this many bytes at most, so that they stay in the processor's cache until they are sent.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Holds any datagram, or any run of them. The odd cache lines keep slots in different sets.
-const SLOT_BYTES: usize = (64 << 10) + 192;
+/// Holds any datagram, any run of them, and the most that a veth hands over with BIG TCP. The odd cache lines keep slots in different sets.
+const SLOT_BYTES: usize = (512 << 10) + 192;
+
+/// Both ECN bits (RFC 3168).
+const CONGESTED: libc::c_int = 3;
 
 /// Room for one batch. Pages that no datagram has reached take no memory.
 pub struct Inbox {
@@ -48,10 +51,10 @@ struct Slot {
     controls: Controls,
 }
 
-/// Room for a timestamp, and for a segment size or a VLAN tag, in either order.
+/// Room for a timestamp, for a segment size or a VLAN tag, and for the ECN bits, in any order.
 #[derive(Clone, Copy)]
 #[repr(C)]
-struct Controls(Control<libc::timespec>, Control<libc::tpacket_auxdata>);
+struct Controls(Control<libc::timespec>, Control<libc::tpacket_auxdata>, Control<libc::c_int>);
 
 /// One datagram, or one frame from a packet socket.
 pub struct Received<'a> {
@@ -63,6 +66,8 @@ pub struct Received<'a> {
     pub waited: Duration,
     /// The outer VLAN tag, which a packet socket leaves out of the frame.
     pub tag: Option<[u8; 4]>,
+    /// A router on its way has marked it, and the socket [has asked for that](super::enable_ecn).
+    pub is_congested: bool,
 }
 
 // SAFETY: its pointers lead only into its own allocation, which moves with it.
@@ -71,7 +76,8 @@ unsafe impl Send for Inbox {}
 impl Default for Inbox {
     fn default() -> Self {
         // SAFETY: a batch holds only integers and raw pointers, for which zeros are valid.
-        let batch = unsafe { Box::new_zeroed().assume_init() };
+        let batch: Box<Batch> = unsafe { Box::new_zeroed().assume_init() };
+        keep_in_small_pages(&batch.bytes);
         Self { batch, used: BATCH_MESSAGES, filled: 0, bytes: 0, usual_bytes: 1 }
     }
 }
@@ -153,7 +159,7 @@ impl Inbox {
 
     /// What the kernel has said of that one.
     pub fn last_note(&self) -> Option<Note> {
-        let (came, _, tag) =
+        let (came, _, tag, _) =
             read_controls(&self.batch.headers[self.filled.checked_sub(1)?].msg_hdr);
         Some(Note { came: came.unwrap_or_default(), tag })
     }
@@ -169,14 +175,14 @@ impl Inbox {
         let messages = bytes.chunks_mut(SLOT_BYTES).zip(slots).zip(headers).take(filled);
         messages.flat_map(move |((buffer, slot), header)| {
             let (from, mut rest) = (slot.from.into(), Some(&mut buffer[..header.msg_len as usize]));
-            let (came, segment_bytes, tag) = read_controls(&header.msg_hdr);
+            let (came, segment_bytes, tag, is_congested) = read_controls(&header.msg_hdr);
             let waited = came.map_or(Duration::ZERO, |came| now.saturating_sub(came));
             std::iter::from_fn(move || {
                 let all = rest.take()?;
                 let (bytes, more) =
                     all.split_at_mut(all.len().min(segment_bytes.unwrap_or(usize::MAX)));
                 rest = Some(more).filter(|it| !it.is_empty());
-                Some(Received { from, bytes, waited, tag })
+                Some(Received { from, bytes, waited, tag, is_congested })
             })
         })
     }
@@ -207,9 +213,26 @@ impl Inbox {
     }
 }
 
-/// When a message came, the size of each datagram but the last if it is a run of them, and its VLAN tag.
-fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>, Option<[u8; 4]>) {
-    let (mut came, mut segment_bytes, mut tag) = (None, None, None);
+/// Where every large allocation gets huge pages, the first byte in a slot would take memory for all of it.
+fn keep_in_small_pages(bytes: &[u8]) {
+    // A multiple of any page size.
+    let page = 64 << 10;
+    let pages = &bytes[bytes.as_ptr().align_offset(page)..];
+    // SAFETY: these whole pages are part of one allocation, and this advice changes none of their contents.
+    unsafe {
+        libc::madvise(
+            pages.as_ptr().cast_mut().cast(),
+            pages.len() / page * page,
+            libc::MADV_NOHUGEPAGE,
+        )
+    };
+}
+
+/// When a message came, the size of each datagram but the last if it is a run of them, its VLAN tag, and whether it has met congestion.
+fn read_controls(
+    header: &libc::msghdr,
+) -> (Option<Duration>, Option<usize>, Option<[u8; 4]>, bool) {
+    let (mut came, mut segment_bytes, mut tag, mut class) = (None, None, None, 0);
     // SAFETY: the kernel has just written whole control messages to the aligned buffer that `header`
     // points at, and their length to `header`. Each value is read only if its message is long enough.
     unsafe {
@@ -234,10 +257,14 @@ fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>, Opt
                     tag = (data.tp_status & libc::TP_STATUS_VLAN_VALID != 0)
                         .then(|| word.to_be_bytes());
                 }
+                (libc::IPPROTO_IP, libc::IP_TOS) if holds(1) => class = value.read().into(),
+                (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) if holds(size_of::<libc::c_int>()) => {
+                    class = value.cast::<libc::c_int>().read();
+                }
                 _ => {}
             }
             control = libc::CMSG_NXTHDR(header, control);
         }
     }
-    (came, segment_bytes.filter(|&bytes| bytes > 0), tag)
+    (came, segment_bytes.filter(|&bytes| bytes > 0), tag, class & CONGESTED == CONGESTED)
 }

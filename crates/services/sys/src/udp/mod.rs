@@ -48,6 +48,14 @@ pub fn enable_timestamps(socket: &impl AsFd) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
 }
 
+/// Has the kernel say which datagrams [have met congestion](Received::is_congested).
+pub fn enable_ecn(socket: &UdpSocket) -> io::Result<()> {
+    match socket.local_addr()? {
+        SocketAddr::V4(_) => set_option(socket, libc::IPPROTO_IP, libc::IP_RECVTOS, 1),
+        SocketAddr::V6(_) => set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 1),
+    }
+}
+
 /// Lets the kernel deliver a run of datagrams as one. Only an [`Inbox`] may read the socket then.
 pub fn enable_gro(socket: &impl AsFd) -> io::Result<()> {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
@@ -71,6 +79,7 @@ trait Plain: Copy {
 
 impl Plain for libc::mmsghdr {}
 impl Plain for Control<u16> {}
+impl Plain for Control<libc::c_int> {}
 
 #[cfg(test)]
 mod tests {
@@ -124,6 +133,28 @@ mod tests {
             waits.clear();
             inbox.fill_from(&socket);
             waits.extend(inbox.drain().map(|datagram| datagram.waited));
+        }
+    }
+
+    #[test]
+    fn each_datagram_keeps_its_own_ecn_bits_alone_or_in_a_run() {
+        let sockets = ["127.0.0.1:0", "[::1]:0"].map(|it| bind(it.parse().unwrap(), 1 << 20));
+        for socket in sockets.into_iter().flatten() {
+            enable_gro(&socket).and_then(|()| enable_ecn(&socket)).unwrap();
+            enable_timestamps(&socket).unwrap();
+            let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
+            for sent in [&[3][..], &[0, 0, 3, 3, 3, 2, 3, 1, 0]] {
+                for &bits in sent {
+                    outbox.push_with_ecn(socket.local_addr().unwrap(), bits, |it| it.push(bits));
+                }
+                assert_eq!(outbox.flush(&socket), 0);
+                let (mut got, deadline) = (Vec::new(), Instant::now() + Duration::from_secs(60));
+                while got.len() < sent.len() && Instant::now() < deadline {
+                    inbox.fill_from(&socket);
+                    got.extend(inbox.drain().map(|it| (it.bytes[0], it.is_congested)));
+                }
+                assert_eq!(got, Vec::from_iter(sent.iter().map(|&it| (it, it == 3))));
+            }
         }
     }
 

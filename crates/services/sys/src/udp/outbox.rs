@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    mem::offset_of,
     net::SocketAddr,
     ops::Range,
     os::fd::{AsFd, AsRawFd, BorrowedFd},
@@ -39,13 +40,21 @@ struct Run {
     to: SocketAddr,
     bytes: Range<usize>,
     segment_bytes: usize,
+    ecn: u8,
 }
 
 /// What a message's header points at.
 struct Parts {
     to: RawAddress,
     buffer: libc::iovec,
-    control: Control<u16>,
+    controls: Controls,
+}
+
+/// A message has the first, the second or both.
+#[repr(C)]
+struct Controls {
+    segment_bytes: Control<u16>,
+    ecn: Control<libc::c_int>,
 }
 
 impl Outbox {
@@ -57,12 +66,18 @@ impl Outbox {
     /// Queues the datagram that `write` appends.
     #[inline]
     pub fn push_with(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>)) {
+        self.push_with_ecn(to, 0, write);
+    }
+
+    /// The same with those two bits in its IP header. Unless they are zero, they take the place of the socket's DSCP too.
+    #[inline]
+    pub fn push_with_ecn(&mut self, to: SocketAddr, ecn: u8, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
         write(&mut self.bytes);
         let (end, length) = (self.bytes.len(), self.bytes.len() - start);
         match self.runs.last_mut() {
-            Some(run) if run.takes(to, length) => run.bytes.end = end,
-            _ => self.runs.push(Run { to, bytes: start..end, segment_bytes: length }),
+            Some(run) if run.ecn == ecn && run.takes(to, length) => run.bytes.end = end,
+            _ => self.runs.push(Run { to, bytes: start..end, segment_bytes: length, ecn }),
         }
     }
 
@@ -104,8 +119,9 @@ impl Outbox {
     }
 
     fn take_apart(&mut self, index: usize) {
-        let Run { to, bytes, segment_bytes } = self.runs[index].clone();
-        let single = |at| Run { to, bytes: at..bytes.end.min(at + segment_bytes), segment_bytes };
+        let Run { to, bytes, segment_bytes, ecn } = self.runs[index].clone();
+        let single =
+            |at| Run { to, bytes: at..bytes.end.min(at + segment_bytes), segment_bytes, ecn };
         self.runs.remove(index);
         self.runs.insert_many(index, bytes.clone().step_by(segment_bytes).map(single));
     }
@@ -115,6 +131,7 @@ impl Outbox {
         let runs = &self.runs[first..self.runs.len().min(first + FULL_MESSAGES)];
         if let [run] = runs
             && !run.is_many()
+            && run.ecn == 0
         {
             return send_to(socket, &self.bytes[run.bytes.clone()], run.to.into()).map(|_| 1);
         }
@@ -127,9 +144,12 @@ impl Outbox {
             header.msg_hdr.msg_namelen = RawAddress::LENGTH;
             header.msg_hdr.msg_iov = &raw mut parts.buffer;
             header.msg_hdr.msg_iovlen = 1;
-            if run.is_many() {
-                header.msg_hdr.msg_control = (&raw mut parts.control).cast();
-                header.msg_hdr.msg_controllen = size_of_val(&parts.control) as _;
+            let start = if run.is_many() { 0 } else { offset_of!(Controls, ecn) };
+            let end = if run.ecn == 0 { offset_of!(Controls, ecn) } else { size_of::<Controls>() };
+            if start < end {
+                header.msg_hdr.msg_control =
+                    (&raw mut parts.controls).wrapping_byte_add(start).cast();
+                header.msg_hdr.msg_controllen = (end - start) as _;
             }
             header
         }));
@@ -168,6 +188,13 @@ impl Run {
         control.header.cmsg_level = libc::SOL_UDP;
         control.header.cmsg_type = libc::UDP_SEGMENT;
         control.value = self.segment_bytes as u16;
-        Parts { to: self.to.into(), buffer, control }
+        let mut ecn = Control::<libc::c_int>::zeroed();
+        ecn.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<libc::c_int>()) as _;
+        (ecn.header.cmsg_level, ecn.header.cmsg_type) = match self.to {
+            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_TOS),
+            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_TCLASS),
+        };
+        ecn.value = self.ecn.into();
+        Parts { to: self.to.into(), buffer, controls: Controls { segment_bytes: control, ecn } }
     }
 }

@@ -101,6 +101,11 @@ impl Taps {
         self.is_hook_missing
     }
 
+    /// How many of its guests have a flavor that limits their bandwidth.
+    pub fn guests_with_flavor_limits(&self) -> usize {
+        self.reports.with_flavor_limits()
+    }
+
     pub(super) fn check_hook(&mut self, now: Duration) {
         let Some(due) = self.next_hook_check.as_mut().filter(|due| **due <= now) else { return };
         *due = now + HOOK_CHECK_PAUSE;

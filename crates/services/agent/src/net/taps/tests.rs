@@ -118,7 +118,14 @@ impl Site {
             opened_as: None,
         }];
         let process = Process::with_pid(hypervisor.0.id()).unwrap();
-        let report = Report { run: Name::first("a"), start, process, devices, server: None };
+        let report = Report {
+            run: Name::first("a"),
+            start,
+            process,
+            devices,
+            server: None,
+            has_flavor_limits: false,
+        };
         report.submit(self.runs.path()).unwrap();
         Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }

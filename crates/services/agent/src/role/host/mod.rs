@@ -459,6 +459,11 @@ impl Inspect for HostShell {
             self.is_hook_missing().into(),
         );
         counters.gauge(
+            "guests_with_flavor_limits",
+            "Guests whose flavor has quota:vif_* limits, which do not apply",
+            self.vms.taps.as_ref().map_or(0, Taps::guests_with_flavor_limits) as u64,
+        );
+        counters.gauge(
             "ports_without_run",
             "Ports that have no NAT, because nothing has reported how their guest started",
             self.host.ports_without_run().count() as u64,
