@@ -232,9 +232,11 @@ impl<'a> Addresses<'a> {
         let pools = &subnet.network_pools;
         let size: u64 = pools.iter().map(size).sum();
         let reserve = (size / RESERVE_DIVISOR).min(MAX_RESERVE) as usize;
+        let needed = reserve + self.pool.charged_to(self.claimant.tenant);
+        // Counting takes a large tenant's write queue a millisecond, and is needed only in a pool that may be short.
+        let may_be_short = size <= (self.pool.unavailable() + needed) as u64;
         let unused = self.pool.never_used(pools, Ipv4Addr::UNSPECIFIED);
-        let mut free = unused.chain(self.pool.rested(pools));
-        free.nth(reserve + self.pool.charged_to(self.claimant.tenant)).is_none()
+        may_be_short && unused.chain(self.pool.rested(pools)).nth(needed).is_none()
     }
 
     /// One that was never used, or else one of the longest rested.
