@@ -75,7 +75,10 @@ class Caller:
 
     async def edit_groups(self) -> None:
         if self.ports:
-            await self.call("PUT", f"ports/{self.ports[-1]}", {"port": {"security_groups": self.tenant.groups}})
+            # So that no boot deletes it meanwhile.
+            port = self.ports.pop()
+            await self.call("PUT", f"ports/{port}", {"port": {"security_groups": self.tenant.groups}})
+            self.ports.append(port)
 
     async def edit_route(self) -> None:
         routes = [{"destination": f"192.168.{random.randrange(256)}.0/24", "nexthop": "10.0.0.9"}]
