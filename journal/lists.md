@@ -40,7 +40,7 @@ The column "before" is from the real cluster, whose tenants differ a little, and
 The first run shared its core with a compiler, so these changes gain less than that suggests. That member's filter by `binding:host_id` took 1 s to find nothing, and now finds nothing at once.
 
 The step `lists` of `benchmarks/growth/run.py` was run once, on 100,000 ports, on three cores that a compiler and two other clusters kept full. The medians were 1 to 14 ms, and five of 46 were over 10. The slowest call took 119 ms.
-A write took 7.1 ms alone and 7.3 ms while a scan of all ports ran, and a page 8.4 and 8.1. **No real cluster of a million ports was measured with the catalog.**
+A write took 7.1 ms alone and 7.3 ms while a scan of all ports ran, and a page 8.4 and 8.1. [A real cluster of a million ports](size.md#lists) was measured later, when the catalog also left the thread that follows the store.
 
 ## What it costs
 

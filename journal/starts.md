@@ -3,6 +3,8 @@
 **The problem.** At a million ports a relay took 25 to 29 s to start, and an API server 39 to 53. Each cost the store's members over a minute of CPU, so 80 relays that start together would
 keep the store busy for a long time. A relay that read the store again also built its copy on the thread that sends heartbeats. The targets were 3 s and 8 s.
 
+[A later look](size.md#starts) found a start that could begin again for ever, and has newer figures.
+
 ## The result
 
 `benchmarks/growth/run.py starts`, with 2.8 million keys in a database of 850 MiB. The new process and all three members shared four cores of a busy virtual machine.
