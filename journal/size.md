@@ -1,6 +1,6 @@
 # What grows with a region: its set-up, its writes and its starts
 
-**The problem.** `region` had [given no result](where-the-time-goes.md#1000-changes-a-second-1), the burst of `corvale-churn` took 2.5 s with two API servers on 4 cores, and an API server needed 15 to 27 s to start at a million ports.
+**The problem.** `region` had [given no result](where-the-time-goes.md#three-more-questions-for-many-machines), the burst of `corvale-churn` took 2.5 s with two API servers on 4 cores, and an API server needed 15 to 27 s to start at a million ports.
 
 All runs here had eight cores that compilers also used, on a machine whose load was 40 to 200. So the CPU times mean more than the seconds, and each figure is one run unless it says otherwise.
 
@@ -63,8 +63,8 @@ The same step, with 500 light hosts on the relay, for 12 s at each rate. All cha
 
 Answers include refusals, so **the tenant saved about 1,600 to 1,900 writes a second here, and the rest got 429.** At 4,000 that fell to about 1,500. The latencies of the last two rows include the caller's wait for one of its 1,024 connections.
 
-A tenant's writes are decided on one thread, at about 200 µs each with a million ports. That thread got 0.4 of a core, since it shared its core with a compiler. With a whole core the limit would be near 4,000 writes a second, by calculation, and the burst asks 3,000.
-A fifth of that time makes the reply, which another thread could do. The relay, the gateway and the real host were far from their limits.
+A tenant's writes are decided on one thread, at about 200 µs each with a million ports. Deciding took 0.4 of a core, and that thread probably got little more among the compilers. That was not traced. With a whole core the limit would be near 4,000 writes a second, by calculation, and the burst asks 3,000.
+A sixth of that time makes the reply, which another thread could do. The relay, the gateway and the real host were far from their limits.
 
 ## Starts
 
