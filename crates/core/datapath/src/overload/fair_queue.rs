@@ -5,7 +5,7 @@
 //! packets, lengthens only their own queue.
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -77,9 +77,9 @@ impl<T> FairQueue<T> {
 
     /// Whether one more packet may wait there.
     pub fn has_room(&self, Place { owner, way, lane }: Place) -> bool {
-        let tenant = self.tenants.members.get(&owner.tenant).map_or(0, |it| it.bytes);
+        let tenant = self.tenants.get(owner.tenant).map_or(0, |it| it.bytes);
         let own = self.way(owner, way).and_then(|way| {
-            let bytes = way.queue.members.get(&lane).filter(|it| it.bytes > 0)?.bytes;
+            let bytes = way.queue.get(lane).filter(|it| it.bytes > 0)?.bytes;
             Some(way.bytes + if is_known(lane) { bytes } else { bytes * UNKNOWN_ROOM })
         });
         self.bytes + tenant + own.unwrap_or(0) < MAX_BYTES
@@ -139,14 +139,15 @@ impl<T> FairQueue<T> {
     }
 
     fn way(&self, owner: ObjectRef, way: Way) -> Option<&Member<Lanes<T>>> {
-        let ports = &self.tenants.members.get(&owner.tenant)?.queue;
-        ports.members.get(&owner.id)?.queue.members.get(&way)
+        let ports = &self.tenants.get(owner.tenant)?.queue;
+        ports.get(owner.id)?.queue.get(way)
     }
 
     fn shrink(&mut self, bytes: usize) {
         self.bytes -= bytes;
         if self.is_empty() {
-            self.tenants.members.clear();
+            self.tenants.current = None;
+            self.tenants.others.clear();
             self.tenants.order.clear();
         }
     }
@@ -168,8 +169,10 @@ struct Served {
 
 /// One level of deficit round robin. A member is in it for as long as it has bytes waiting, or is in debt.
 struct Round<K, Q, const TURN: i64 = QUANTUM> {
-    members: BTreeMap<K, Member<Q>>,
-    /// It is the turn of the first.
+    /// It is this one's turn. Most rounds have no other, and so allocate nothing.
+    current: Option<(K, Member<Q>)>,
+    others: BTreeMap<K, Box<Member<Q>>>,
+    /// Theirs.
     order: VecDeque<K>,
 }
 
@@ -182,7 +185,7 @@ struct Member<Q> {
 
 impl<K, Q, const TURN: i64> Default for Round<K, Q, TURN> {
     fn default() -> Self {
-        Self { members: BTreeMap::new(), order: VecDeque::new() }
+        Self { current: None, others: BTreeMap::new(), order: VecDeque::new() }
     }
 }
 
@@ -196,7 +199,11 @@ impl<K: Copy + Ord, Q: Default, const TURN: i64> Round<K, Q, TURN> {
 
     /// Has `remove` take bytes from a member's queue, and returns how many.
     fn shrink(&mut self, key: K, remove: impl FnOnce(&mut Q) -> usize) -> usize {
-        let Some(member) = self.members.get_mut(&key) else { return 0 };
+        let member = match &mut self.current {
+            Some((current, member)) if *current == key => Some(member),
+            _ => self.others.get_mut(&key).map(Box::as_mut),
+        };
+        let Some(member) = member else { return 0 };
         let bytes = remove(&mut member.queue);
         member.bytes -= bytes;
         bytes
@@ -208,37 +215,57 @@ impl<K: Copy + Ord, Q: Default, const TURN: i64> Round<K, Q, TURN> {
         &mut member.queue
     }
 
+    fn get(&self, key: K) -> Option<&Member<Q>> {
+        match &self.current {
+            Some((current, member)) if *current == key => Some(member),
+            _ => self.others.get(&key).map(Box::as_ref),
+        }
+    }
+
     fn member(&mut self, key: K) -> &mut Member<Q> {
-        self.members.entry(key).or_insert_with(|| {
-            self.order.push_back(key);
-            Member { queue: Q::default(), bytes: 0, credit: TURN }
-        })
+        let new = || Member { queue: Q::default(), bytes: 0, credit: TURN };
+        match self.current.get_or_insert_with(|| (key, new())) {
+            (current, member) if *current == key => member,
+            _ => self.others.entry(key).or_insert_with(|| {
+                self.order.push_back(key);
+                new().into()
+            }),
+        }
+    }
+
+    /// Ends the turn of a member that leaves.
+    fn remove_current(&mut self) {
+        let next = self.order.pop_front().and_then(|key| self.others.remove_entry(&key));
+        self.current = next.map(|(key, member)| (key, *member));
+    }
+
+    /// Ends the turn of one that stays. It takes the next one's box.
+    fn rotate(&mut self) {
+        let next = self.order.pop_front().and_then(|key| self.others.remove_entry(&key));
+        if let Some(((key, member), (next, mut boxed))) = self.current.as_mut().zip(next) {
+            std::mem::swap(member, &mut boxed);
+            self.order.push_back(*key);
+            self.others.insert(std::mem::replace(key, next), boxed);
+        }
     }
 
     fn serve(&mut self, serve: impl FnOnce(K, &mut Q) -> Option<Served>) -> Option<Served> {
         loop {
-            let Entry::Occupied(mut entry) = self.members.entry(*self.order.front()?) else {
-                return None;
-            };
-            let (key, member) = (*entry.key(), entry.get_mut());
+            let (key, member) = self.current.as_mut()?;
             if member.credit <= 0 {
                 member.credit += TURN;
-                self.order.rotate_left(1);
-                continue;
+                self.rotate();
+            } else if member.bytes == 0 {
+                self.remove_current();
+            } else {
+                let served = serve(*key, &mut member.queue)?;
+                member.credit -= served.cost.as_nanos() as i64;
+                member.bytes -= served.bytes;
+                if member.bytes == 0 && member.credit > 0 {
+                    self.remove_current();
+                }
+                return Some(served);
             }
-            if member.bytes == 0 {
-                entry.remove();
-                self.order.pop_front();
-                continue;
-            }
-            let served = serve(key, &mut member.queue)?;
-            member.credit -= served.cost.as_nanos() as i64;
-            member.bytes -= served.bytes;
-            if member.bytes == 0 && member.credit > 0 {
-                entry.remove();
-                self.order.pop_front();
-            }
-            return Some(served);
         }
     }
 }

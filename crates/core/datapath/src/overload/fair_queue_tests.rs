@@ -72,7 +72,7 @@ fn each_ports_packets_keep_their_order_and_all_room_comes_back() {
         Duration::from_micros(number)
     };
     assert_eq!((0..).take_while(|_| queue.serve_one(&mut serve)).count(), 1_000);
-    assert!(queue.is_empty() && queue.tenants.members.is_empty());
+    assert!(queue.is_empty() && queue.tenants.current.is_none() && queue.tenants.others.is_empty());
 }
 
 fn lane(way: Way, lane: Lane) -> Place {
