@@ -18,7 +18,7 @@ The fair queue had two levels, tenant and port. It now has four: a port has thre
 | before | the other tenant lost 97 to 100% of three kinds of new call; open TCP to the balancer was silent for 7.9 s | the VM was silent throughout |
 | ways, lanes, and messages in the queue | the other tenant lost nothing; all open UDP to the balancer was lost | **still silent** |
 | the device is read until 32 KiB of its own are queued; a lane for each service; stray segments get the least room among the packets that await a search | a third of new UDP to the balancer failed | one datagram of 49 was lost, and no new call |
-| **unknown packets count eightfold in their whole tenant, and not only in their port** | one call in 50 or 60 of three kinds failed | not run again with one worker |
+| **unknown packets count eightfold in their whole tenant, and not only in their port** | one call in 50 or 60 of three kinds failed | with two workers and 62,000 a second, no call failed |
 
 **Wrong guess:** that turns for each direction would be enough. The device was still left after its first batch, so a turn read 16 answers and took on 40 SYNs, and the guest's own queue overflowed.
 The last row has the same cause. The answers to a search cost more than the ACK that began it, so with equal turns they piled up, and the claims of honest flows waited behind them.
@@ -29,6 +29,9 @@ The last row has the same cause. The answers to a search cost more than the ACK 
 | a lane for each flow, without a limit | Not built. A flood over 10,000 open flows would make one round longer than a packet may wait. There are 1,024. |
 | a flow table at gateways | Not built. A 16-bit fingerprint of each tuple that has queued is enough to tell a second packet from a first. |
 | refusing a packet before it is decrypted, as before | Dropped. Its lane is not known until then. So a flood now costs its reader a decryption and a look-up for each packet that is refused. |
+
+**A flood over 1,000 open flows still hurts its own VM.** At 100,000 pings a second its open TCP went on, but 4 of 17 datagrams of an open flow were lost, and nearly all new calls to it failed.
+A round of 1,000 busy lanes probably takes longer than the 40 ms that a new connection may wait. The other tenant lost nothing. A flood of one flow cost one call in 47 to 59, of three kinds.
 
 **The kernel's filter drops open connections' packets too.** It used to begin when a port's queue was full, which the shorter lanes would have made common. It now also needs eight turns in a row that each read 512 packets.
 
@@ -60,16 +63,17 @@ A member's connection keeps the shorter time, because it would otherwise hold a 
 
 | | open connections broke |
 |---|---|
-| before | 1,333; 1,389; 1,517; 1,043 in an invalid run |
+| before | 1,333; 1,389; 1,517; and 1,043 and 1,313 in invalid runs |
 | lanes, with nobody named | 1,547 |
-| and open flows' waits in the queue count as starvation, shedding begins at its strongest, and open flows' packets may wait for 1 s (SPIKE) | 1,363 |
-SURGE
+| and open flows' waits in the queue count as starvation, shedding begins at its strongest, and open flows' packets may wait for 1 s (9edbbaf6) | 1,363 |
+| **as it is,** in two invalid runs beside a compiler | 2,006; 2,094 |
 
-Other work took part of that core in four further runs of the new builds, which broke 2,033 to 3,452.
+Four further runs of the new builds broke 2,033 to 3,452, probably while other work took part of that core. **So it may be worse than it was.**
+The new builds also have other changes, and no pair of runs had a quiet machine. Making the queue allocate less, in the last run, showed no gain.
 
 Two things stand in the way. Shedding begins only after four late intervals, [so that a stall sheds nothing](stalls.md), and by then the first second has let in 8,000 connections, four times the usual number.
 And a gateway gets 2.9% of the core, however much it needs. In the last design each gateway still had to refuse 4,500 SYNs a second in that time, and some open flows' packets waited for over 1 s. No order of its queue helps with that.
 
 An agent with a core of its own does refuse new connections and keep its open ones, as the SYN floods above show.
 Not built: a limit on new connections at twice their recent rate, by their time of arrival, which a stall does not change. It could act within 100 ms, but might cost a quiet host's bursts their first try.
-Hosts do not send notices of starvation either, since few of the broken connections had avoided the gateways.
+Notices of starvation from hosts to their senders were not built either.
