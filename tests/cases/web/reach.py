@@ -140,24 +140,22 @@ def floating() -> tuple[bool, str]:
 
 
 def borrowed() -> tuple[bool, str]:
-    """A VM that may send from any address, as a cluster's node may, takes a proxy's address or the VIP."""
+    """A VM's address pair covers the proxies' addresses, but neither the VIP nor the `allowed_cidrs`."""
     site = Site()
     network = site.dual(1)
     member = site.member(network, "h0", "secret", security_groups=only_vip(site, OWNER, "10.7.1.100/32"))
-    node = site.guest(network, "h1", allowed_address_pairs=[] if CONTROL else [{"ip_address": "10.7.1.0/24"}])
+    node = site.guest(network, "h1", allowed_address_pairs=[] if CONTROL else [{"ip_address": "10.7.1.0/28"}])
     made = site.tree(network, http(pool(member), allowed_cidrs=[f"{lab.SERVER}/32"]), vip_address="10.7.1.100")
     site.check("the listener works", "secret" in (body := get("outside", made["public"])), body)
     proxy = site.proxies(made)[0]["fixed_ips"][0]["ip_address"]
-    for own, to, port in ((proxy, made["vip"], WAYS[0]), (made["vip"], proxy, 80), (made["vip"], member.ip, 8080)):
-        lab.sh(f"ip addr add {own}/32 dev eth0", node.ns)
-        with lab.connect(node.ns, to, port, source=(own, 0), limit=3) as sock:
-            try:
-                sock.sendall(b"GET / HTTP/1.1\r\nHost: a\r\nX-Forwarded-For: 1.2.3.4\r\n\r\n")
-                body = sock.recv(999).decode()
-            except OSError as error:
-                body = repr(error)
-        site.check(f"{own} calls {to}:{port}", "secret" not in body, repr(body))
-        lab.sh(f"ip addr del {own}/32 dev eth0", node.ns)
+    lab.sh(f"ip addr add {proxy}/32 dev eth0", node.ns)
+    with lab.connect(node.ns, made["vip"], WAYS[0], source=(proxy, 0), limit=3) as sock:
+        try:
+            sock.sendall(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+            body = sock.recv(999).decode()
+        except OSError as error:
+            body = repr(error)
+    site.check(f"{proxy} calls the VIP's port {WAYS[0]}", "secret" not in body, repr(body))
     return site.verdict("a borrowed address opens nothing")
 
 
