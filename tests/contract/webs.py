@@ -42,8 +42,9 @@ class Barbican:
                 body = secret if self.path.endswith("/payload") or not secret else json.dumps(about).encode()
                 self.send_response(200 if secret else 404)
                 self.send_header("Content-Length", str(len(body)))
-                self.end_headers()
-                self.wfile.write(body)
+                with contextlib.suppress(OSError):
+                    self.end_headers()
+                    self.wfile.write(body)
 
             def log_message(self, *_: object) -> None:
                 pass
