@@ -23,7 +23,10 @@ These were weighed on paper, and the last was built.
 | **A new process takes the listening sockets from the last. The supervisor retires that one only when the new one answers.** | Each edit costs a start, and long connections keep old processes alive. So they share one limit of memory. |
 
 - **Idle connections.** By default the old process closes them at once, and a client that has just sent a request loses it. Without `idle-close-on-response`, both keep-alive clients of the crate's test
-  lost one. With it, each idle connection gets one more answer by the old config. We chose that, and say so.
+  lost one. With it, each idle connection gets one more answer from the old process.
+  **At first that was by the old config,** and the supervisor only told that process which members had gone. A tester who had not written it left a connection idle for 40 s through a change of pool,
+  and its request hung, because the way to the old members had closed. Now a stopping process hands the request to the newest one, over a local socket with the PROXY header, and the list of withdrawn members is deleted.
+  A client's certificate cannot be handed on, so those listeners close idle connections after 20 s instead.
 - **Failing members.** A new process takes every member for healthy until its first check. HAProxy's state file mends that, but also brings back ports and weights. So the file names only the failing members that the edit has left alone.
 - **The first check.** HAProxy makes it as it starts, and one failure puts a member out. But the device must not exist until HAProxy listens, or the balancer's own monitor fails the proxy for a second.
   So a new proxy starts without monitors, and gets them by a reload a second later.
@@ -48,7 +51,8 @@ Each expression is now anchored behind a lazy wildcard, so that one limit of 50,
 | `a*?a*?[bc]` | under 1 ms | 94 ms |
 
 **A wrong guess** was that the limit would only help. Anchoring turns off PCRE2's own shortcuts, as the last two rows show. Worse, the everyday `(.*)\.(jpg|png)$` gave up on a path of 600 bytes.
-A leading wildcard is now dropped. An engine that never backtracks would end all this, but stock HAProxy has none. For a header that comes several times, only a request whose every value gives up is refused.
+A leading wildcard is now dropped. An engine that never backtracks would end all this, but stock HAProxy has none. The same tester got round the check with a second, harmless value of the header.
+HAProxy can ask only whether *some* value matches, so a policy that rejects now refuses a repeated header or cookie.
 
 ## The jail
 
@@ -58,3 +62,12 @@ No file keeps a namespace or a process number. A new supervisor finds processes 
 
 Control groups would also count socket buffers, and share CPU by proxy rather than by process. They were left out, because the development machine's version 2 hierarchy had no controllers, so none of it could have been run.
 The limits are resource limits, a set of cores, and the supervisor's own sum of each proxy's memory.
+
+## The two missed targets
+
+**A hundred at once.** A start of HAProxy takes 25 ms of CPU with one RSA certificate, and 17 ms without. Smaller caches and limits saved 2 ms. So 300 proxies need 7.5 s of CPU before anything of ours runs,
+and the benchmark's three hosts shared 8 busy cores. A host of its own would need at least three idle cores for its hundred. That was not measured.
+I guessed that the reload for monitors, which doubles the starts, was in the way. Putting it off for up to 5 s while other proxies start gave a p99 of 5.3 and 5.8 s, against 5.5 s between them. That is within the noise, so it was left out.
+
+**Requests a second.** Each request and its answer cross the underlay four times, and so pass an agent eight times, with encryption. On the bridge they stay in the kernel. With everything on the same cores that halves the rate of small requests,
+and costs a fifth when TLS handshakes dominate. The agents' share of the CPU was not profiled, and no run gave them cores of their own.

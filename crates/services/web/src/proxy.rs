@@ -298,15 +298,8 @@ impl Proxy {
             return Err(error).context("cannot write to its folder");
         }
         tracing::info!(port = %self.port.uuid(), version = %wanted.proxy.version, pid = worker.pid, "serving");
-        if let (Some(last), Some(before)) =
-            (self.current.replace(worker), self.served.replace(served))
-        {
-            // It still serves one request on each idle connection, and none of those may go to a member that is gone.
-            for line in config::withdrawals(&before.config.proxy, &wanted.proxy) {
-                if last.ask(&line).await.is_err() {
-                    break;
-                }
-            }
+        self.served = Some(served);
+        if let Some(last) = self.current.replace(worker) {
             last.retire();
             let deadline = Instant::now() + MAX_PAUSE;
             while !last.has_retired().await && Instant::now() < deadline {

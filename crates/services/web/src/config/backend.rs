@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, net::IpAddr};
 
 use meshgate_model::{
     HttpCheck,
-    proxy::{Algorithm, Backend, Check, Frontend, Persistence, Preamble, Word},
+    proxy::{Algorithm, Backend, Check, Frontend, Header, Persistence, Preamble, Word},
 };
 
 use super::{
@@ -28,6 +28,10 @@ impl Draft<'_> {
         ));
         self.line(format_args!("  timeout connect {}", timeout(frontend.timeouts.member_connect)));
         self.line(format_args!("  timeout server {}", timeout(frontend.timeouts.member_data)));
+        // Like Octavia's, it follows any that the client has sent.
+        if frontend.is_http && frontend.headers.contains(&Header::ForwardedFor) {
+            self.line("  option forwardfor");
+        }
         let balance = match (&pool.persistence, pool.algorithm) {
             (Some(Persistence::SourceIp), _) | (_, Algorithm::SourceIp) => "source",
             (_, Algorithm::RoundRobin) => "roundrobin",

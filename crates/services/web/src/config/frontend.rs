@@ -20,6 +20,7 @@ impl Draft<'_> {
                 ));
             }
         }
+        self.hand_over(frontend);
         if frontend.is_http {
             frontend.headers.iter().for_each(|&it| self.header(frontend, it));
             frontend.tls.iter().flat_map(|it| it.hsts).for_each(|it| self.hsts(it));
@@ -35,8 +36,8 @@ impl Draft<'_> {
     fn header(&mut self, frontend: &Frontend, header: Header) {
         let port = frontend.port.to_string();
         let value = match header {
-            // Like Octavia's, it follows any that the client has sent.
-            Header::ForwardedFor => return self.line("  option forwardfor"),
+            // Each backend adds it, so that a request which is handed over gets it once.
+            Header::ForwardedFor => return,
             Header::ForwardedPort => &port,
             Header::ForwardedProto if frontend.tls.is_some() => "https",
             Header::ForwardedProto => "http",

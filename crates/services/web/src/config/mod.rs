@@ -2,6 +2,7 @@
 
 mod backend;
 mod frontend;
+mod handover;
 mod policies;
 mod text;
 mod tls;
@@ -23,9 +24,6 @@ use crate::folder::CONFIG;
 /// The file that names all the others.
 pub const MAIN_FILE: &str = "haproxy.cfg";
 const STATE_FILE: &str = "states";
-
-/// HAProxy reads a line of commands into one buffer of 16 KiB.
-const COMMANDS_IN_A_LINE: usize = 100;
 
 /// What the files depend on besides the tenant's config.
 pub struct Setting {
@@ -51,6 +49,7 @@ pub fn files(port: &ProxyPort, setting: &Setting) -> BTreeMap<String, String> {
     draft.global();
     for frontend in &port.proxy.frontends {
         draft.frontend(frontend);
+        draft.successor(frontend);
         pools_of(&port.proxy, frontend).for_each(|pool| draft.backend(frontend, pool));
     }
     draft.others.insert(MAIN_FILE.into(), draft.main);
@@ -127,24 +126,6 @@ fn server_name(member: Id) -> String {
 /// The member that HAProxy knows by this name.
 pub fn member_of(server: &str) -> Option<Id> {
     server.strip_prefix('m')?.parse().ok().map(Id)
-}
-
-/// Lines of commands that keep the process for `old` from the members that `new` lacks, where it has others to use.
-pub fn withdrawals(old: &Proxy, new: &Proxy) -> Vec<String> {
-    let kept = BTreeSet::from_iter(new.backends.iter().flat_map(|it| &it.servers).map(|it| it.via));
-    let mut commands = Vec::new();
-    for frontend in &old.frontends {
-        for pool in pools_of(old, frontend) {
-            let (stay, go): (Vec<_>, Vec<_>) =
-                pool.servers.iter().partition(|it| kept.contains(&it.via));
-            let backend = backend_name(frontend, pool.pool);
-            let go = go.into_iter().filter(|_| !stay.is_empty());
-            commands.extend(
-                go.map(|it| format!("disable server {backend}/{}", server_name(it.member))),
-            );
-        }
-    }
-    commands.chunks(COMMANDS_IN_A_LINE).map(|it| it.join(";")).collect()
 }
 
 fn endpoint(address: IpAddr, port: u16) -> String {

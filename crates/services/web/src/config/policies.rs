@@ -21,6 +21,9 @@ impl Draft<'_> {
             for (at, condition) in policy.conditions.iter().enumerate() {
                 let name = format!("r{number}-{at}");
                 self.condition(&name, condition, &all);
+                if policy.action == Action::Reject {
+                    self.refuse_repeats(&name, condition, &all);
+                }
                 all += &format!(" {}{name}", if condition.is_inverted { "!" } else { "" });
             }
             let code = |it: &u16| if REDIRECT_CODES.contains(it) { *it } else { 302 };
@@ -46,6 +49,23 @@ impl Draft<'_> {
             }
         }
         self.line("  use_backend %[var(txn.pool)] if { var(txn.pool) -m found }");
+    }
+
+    /// HAProxy can tell only whether some value of a header or a cookie was searched to the end. So a second, harmless
+    /// value would hide one that makes the search give up.
+    fn refuse_repeats(&mut self, name: &str, condition: &Condition, earlier: &str) {
+        let count = match condition.subject {
+            _ if condition.comparison != Comparison::Regex || condition.is_inverted => return,
+            Subject::Header => "req.fhdr_cnt",
+            Subject::Cookie => "req.cook_cnt",
+            _ => return,
+        };
+        if let Some(key) = text::argument(&condition.key) {
+            self.line(format_args!("  acl {name}-repeated {count}({key}) -m int gt 1"));
+            self.line(format_args!(
+                "  http-request deny deny_status 400 if{earlier} {name}-repeated !{name}"
+            ));
+        }
     }
 
     /// Defines the ACL `name`. The policy's `earlier` conditions must hold for it to matter.

@@ -23,7 +23,7 @@ impl Draft<'_> {
         let verify = if tls.authorities.is_some() { "required" } else { "none" };
         // As in Octavia, a member is asked for the name that the client asked for.
         format!(
-            " ssl sni ssl_fc_sni verify {verify}{}{}",
+            " ssl sni var(sess.sni) verify {verify}{}{}",
             own.unwrap_or_default(),
             self.either_end(tls)
         )

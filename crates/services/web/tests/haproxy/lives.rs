@@ -175,3 +175,29 @@ fn a_key_that_does_not_come_holds_up_no_restart_and_no_later_edit() {
     silent.set_nonblocking(true).unwrap();
     assert!(silent.incoming().map_while(Result::ok).count() < 9);
 }
+
+#[test]
+fn a_connection_that_is_idle_through_edits_gets_the_newest_config() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.frontend().headers = vec![Header::ForwardedFor];
+    rig.serve();
+    let mut idle = [(); 2].map(|()| Client::new());
+    idle.iter_mut().for_each(|it| assert_eq!(source_of(&it.get("/", "")), 11));
+    rig.serve();
+    rig.frontend().default_pool = Some(meshgate_model::Id(2));
+    rig.port.proxy.backends[1].preamble = Some(Preamble::V1);
+    let admin = rule(Subject::Path, "", Comparison::EqualTo, "/admin");
+    rig.frontend().policies = vec![policy(admin, Action::Reject)];
+    rig.serve();
+    assert_eq!(source_of(&idle[0].get("/admin", "")), 403);
+    let own = idle[1].0.get_ref().local_addr().unwrap();
+    let answer = idle[1].get("/", "");
+    assert!(
+        answer.contains(&format!("member 21\nPROXY TCP4 {} {VIP} {} 80\r", own.ip(), own.port())),
+        "{answer}"
+    );
+    assert_eq!(
+        Vec::from_iter(answer.split("x-forwarded-for: ").skip(1)),
+        [format!("{}\r\n\r\n", own.ip())]
+    );
+}

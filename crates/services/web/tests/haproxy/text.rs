@@ -126,7 +126,15 @@ fn a_regular_expression_that_would_run_away_refuses_the_request() {
         vec![policy(rule(Subject::Path, "", Comparison::Regex, "^/(a+)+$|secret"), Action::Reject)];
     let ordinary = rule(Subject::Path, "", Comparison::Regex, r"(?i)(.*)\.(jpg|png)$");
     rig.frontend().policies.push(policy(ordinary, Action::Reject));
+    for subject in [Subject::Header, Subject::Cookie] {
+        let condition = rule(subject, "k", Comparison::Regex, "^(a+)+$|bad");
+        rig.frontend().policies.push(policy(condition, Action::Reject));
+    }
     rig.serve();
+    let padded = "a".repeat(30) + "_bad";
+    assert_eq!(who("/", &format!("k: {padded}\r\nk: x\r\n")), 400);
+    assert_eq!(who("/", &format!("Cookie: k={padded}; k=x\r\n")), 400);
+    assert_eq!(who("/", "k: x\r\nCookie: k=x\r\n"), 11);
     assert_eq!(who("/b.JPG", ""), 403);
     let long = "b".repeat(12_000);
     assert_eq!(

@@ -128,6 +128,14 @@ fn a_pool_speaks_tls_to_members_and_checks_them() {
     assert_eq!(rig.report("the check", |it| it.unchecked.is_empty()).failing, []);
     assert!(rig.curl(PROXY).contains("subject: o=shop, cn=ann"));
 
+    // The member is asked for the name that the client asked for, and has only one.
+    let end = tls(&rig, &["a.example", "b.example"]);
+    rig.frontend().tls = Some(Termination { tls: end, ..Termination::default() });
+    rig.serve();
+    assert!(browse(&rig, "b.example", "").starts_with("http/2 503"));
+    assert!(browse(&rig, "a.example", "").starts_with("http/2 200"));
+    rig.frontend().tls = None;
+
     let other = secret(&rig, "other.pem", Content::Authorities);
     rig.pool().tls.as_mut().unwrap().authorities = Some(other);
     rig.serve();
