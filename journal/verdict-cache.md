@@ -80,16 +80,14 @@ The version floor and the cut-off between projects arrived while this was built.
 
 ## Planted bugs
 
-Eleven bugs were planted in the voiding, one at a time, and the tests in `datapath/tests/host/cached.rs` were run. The comparison caught eight, which are now the mutants whose names begin with `cache-`.
-They were switched on in one build, and have not yet been run by `make mutants`. Three were not caught, and are not in that list:
+Eleven bugs were planted in the voiding, one at a time, and the tests in `datapath/tests/host/cached.rs` were run. The comparison caught eight. The other three needed new tests, and were then caught too.
+All are now the mutants whose names begin with `cache-`. They were switched on in one build, and have not yet been run by `make mutants`.
 
-| the bug | why no test noticed, by reading |
-|---|---|
-| A local port keeps its edition whatever happens to it. 200 tests of moves, runs and NAT passed too. | Each such event in the tests also changes the port's config, its place or its flows, or fails `check_flow`. |
-| A balancer's flows do not rely on every change. | Its own port's address is in those flows, and voids them. That leaves a balancer that keeps its clients' addresses and is called from the outside. |
-| A port that is a route's next hop counts as plain. | A router does not pass over a missing next hop, which was a wrong guess. Only an uplink's packets go elsewhere while it is missing. |
-
-All three guards stay, since they cost little. Nothing shows yet that they work.
+| the bug that survived | why | what catches it now |
+|---|---|---|
+| A local port keeps its edition whatever happens to it. 200 tests of moves, runs and NAT passed too. | Each such event in the tests also changed the port's config, its place or its flows. | A port is frozen while its host hears no relay, or an unreported process takes its device. |
+| A port that is a route's next hop counts as plain. | A router does not pass over a missing next hop, which was a wrong guess. Only an uplink does. | An uplink's missing next hop comes. |
+| A balancer's flows do not rely on every change. | Its own port's address is in most of those flows, and voids them. A call from the outside that keeps its source lacks that address. But the port then lends a floating IP, so that its edit voids the tenant, which a first test overlooked. | The same call, with the balancer's port bound to a host. We know of no such config from the API, so this guard may be a second line of defence only. |
 
 ## What went wrong on the way
 

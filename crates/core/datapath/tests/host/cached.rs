@@ -2,7 +2,7 @@
 //!
 //! Every other test has the cache too, and debug assertions compare each hit with the pipeline.
 
-use meshgate_model::{Direction, Id, Member, Object, ObjectRef, Remote, Rule, TenantId};
+use meshgate_model::{Direction, Id, Mac, Member, Object, ObjectRef, Port, Remote, Rule, TenantId};
 use meshgate_testkit::{as_ipv6, ethernet_frame};
 
 use crate::{balancers::add_balancer, world::*};
@@ -24,6 +24,10 @@ struct Site {
 
 impl Site {
     fn new(has_cache: bool) -> Self {
+        Self::with(has_cache, false)
+    }
+
+    fn with(has_cache: bool, keeps_source: bool) -> Self {
         let mut world = World::dual_stack();
         for node in world.hosts.iter_mut().filter(|_| !has_cache) {
             *node.host.as_mut().unwrap().cache() = None;
@@ -37,7 +41,7 @@ impl Site {
             cloud.float(server, "198.19.0.2");
             let rules = [Remote::Group(GROUP), Remote::Cidr(net("203.0.113.0/24"))]
                 .map(|remote| cloud.add(0, Object::Rule(Rule { remote, ..rule(SERVERS) })));
-            let (balancer, _, pool) = add_balancer(cloud, "198.19.0.1", false);
+            let (balancer, _, pool) = add_balancer(cloud, "198.19.0.1", keeps_source);
             let (address, port) = (cloud.address(server).into(), Some(server.id));
             let member = Member { pool, address, protocol_port: 8080, port, ..Default::default() };
             (rules, cloud.add(0, Object::Member(member)), balancer)
@@ -62,13 +66,17 @@ impl Site {
         }
         let mut site =
             Self { world, client, server, bystander, rules, member, balancer, connections };
-        (0..3).for_each(|_| _ = site.exchange());
-        // A verdict outlasts others' changes once it has been made after one.
-        let unused = site.world.edit(|cloud| cloud.add(0, Object::Rule(rule(Id(10)))));
-        site.edit(|cloud| cloud.delete(unused));
-        site.show_versions();
-        site.exchange();
+        site.settle_verdicts();
         site
+    }
+
+    /// A verdict outlasts others' changes once it has been made after one.
+    fn settle_verdicts(&mut self) {
+        (0..3).for_each(|_| _ = self.exchange());
+        let unused = self.world.edit(|cloud| cloud.add(0, Object::Rule(rule(Id(10)))));
+        self.edit(|cloud| cloud.delete(unused));
+        self.show_versions();
+        self.exchange();
     }
 
     /// Sends a packet each way in every connection, and says what has come of them.
@@ -99,6 +107,16 @@ impl Site {
 
     fn edit(&mut self, change: impl FnOnce(&mut Cloud)) {
         self.world.edit(change);
+    }
+
+    fn edit_balancers_port(&mut self, change: impl FnOnce(&mut Port)) {
+        self.world.edit(|cloud| {
+            let Object::Balancer(balancer) = &cloud.objects(TenantId(1))[&self.balancer] else {
+                panic!()
+            };
+            let port = ObjectRef { tenant: TenantId(1), id: balancer.port };
+            change(cloud.port(port));
+        });
     }
 }
 
@@ -133,6 +151,19 @@ const CHANGES: &[(&str, Change)] = &[
         it.world.migrate(vm, 2);
         it.world.send_rarp(vm);
     }),
+    ("the client moves, and its old host hears that only from the new", |it| { it.world.cut(0, true); it.world.move_to(it.client, 2) }),
+    ("the server's port is frozen for a host that has no guest yet", |it| {
+        let vm = it.server;
+        (0..2).for_each(|host| it.world.cut(host, true));
+        it.edit(|cloud| cloud.bind(vm, 2));
+        it.world.wait(100);
+    }),
+    ("a process that nobody has reported takes the client's device", |it| it.world.replace_process_unreported(it.client)),
+    ("an uplink's missing next hop comes", |it| {
+        it.edit(|cloud| { cloud.router(ROUTER).is_uplink = true; cloud.route(ROUTER, "203.0.113.0/24", "10.0.2.77") });
+        it.settle_verdicts();
+        it.world.vm(3, "10.0.2.77");
+    }),
     ("the client boots", |it| it.world.boot(it.client)),
     ("the floating IP is taken away", |it| { let vm = it.server; it.edit(|cloud| cloud.detail(vm).floating.clear()) }),
     ("the NAT ranges are taken away", |it| { let vm = it.client; it.edit(|cloud| cloud.detail(vm).ranges.clear()) }),
@@ -146,14 +177,7 @@ const CHANGES: &[(&str, Change)] = &[
         it.world.vm(3, "10.0.2.77");
     }),
     ("the member is deleted", |it| { let member = it.member; it.edit(|cloud| cloud.delete(member)) }),
-    ("the balancer's port leaves the group", |it| {
-        let id = it.balancer;
-        it.edit(|cloud| {
-            let Object::Balancer(balancer) = &cloud.objects(TenantId(1))[&id] else { panic!() };
-            let port = ObjectRef { tenant: TenantId(1), id: balancer.port };
-            cloud.port(port).groups.clear();
-        });
-    }),
+    ("the balancer's port leaves the group", |it| it.edit_balancers_port(|port| port.groups.clear())),
     ("every flow expires", |it| it.world.wait(9_000_000)),
 ];
 
@@ -174,6 +198,22 @@ fn after_any_change_the_same_frames_arrive_as_without_a_cache() {
         });
         assert!(cached == plain, "{name}");
     }
+}
+
+/// No address in such a flow is that port's.
+#[test]
+fn a_balancers_port_counts_for_calls_from_the_outside_that_keep_their_source() {
+    let mut site = Site::with(true, true);
+    site.connections.retain(|it| it.request.to.to_string() == "198.19.0.1:80");
+    // A port that is on no host lends its floating IP, and so its edit would void the whole tenant.
+    let binding = site.world.cloud.binding(site.bystander);
+    site.edit_balancers_port(|port| port.binding = binding);
+    site.settle_verdicts();
+    assert_ne!(site.hits(), 0);
+    let mac = Mac([2, 9, 9, 9, 9, 9]);
+    site.edit_balancers_port(|port| port.mac = mac);
+    let at_member = site.exchange().into_iter().filter(|it| it.0 == site.server.into());
+    assert_eq!(Vec::from_iter(at_member.map(|it| it.2[6..12].to_vec())), [mac.0; 2]);
 }
 
 #[test]
