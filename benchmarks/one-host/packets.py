@@ -40,6 +40,9 @@ CORES = sorted(os.sched_getaffinity(0))
 ROUTER = "02:00:00:00:00:01"
 FLOWS = {"many": 120_000, "tcp": 120_000, "million": 1_000_000, "mtu": 120_000, "rrbusy": 120_000}
 
+# For each flow, before a test of packets is timed.
+WARMING_PACKETS = 4
+
 Result = dict[str, Any]
 
 
@@ -216,7 +219,13 @@ class Bed:
         if name.startswith("rr"):
             pairs, gap_us = {"rr": (1, 0), "rr1ms": (1, 1000), "rrbusy": (self.vms, 200)}[name]
             return self.drive("rr", pairs, flows, 0, 0, gap_us)
-        return self.drive(spell("pps"), self.vms, flows, {"one": 60, "mtu": 1384}.get(name, 0), 512)
+        order = (spell("pps"), self.vms, flows, {"one": 60, "mtu": 1384}.get(name, 0), 512)
+        # A flow's next packet still teaches the caches, so a slow system would be timed while it learns.
+        warmed = 0
+        for _ in range(10):
+            if warmed < WARMING_PACKETS * flows * self.vms:
+                warmed += self.drive(*order)["done"]
+        return self.drive(*order)
 
 
 def bring_up(device: str) -> str:

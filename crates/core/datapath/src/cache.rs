@@ -151,7 +151,9 @@ impl<W: PartialEq> Cache<W> {
     pub fn prefetch_flow(&self, key: Key, cache: &impl Prefetch) {
         let slot_if_tagged = |&it| SLOT.of(it) * u64::from(TAG.of(it) == key.tag());
         let slot = self.entries[self.first(key)..][..CHOICES].iter().map(slot_if_tagged).max();
-        self.records.get(slot.unwrap_or(0) as usize * 8).inspect(|it| cache.fetch(*it));
+        // All of the record, since on the heap it may lie across two lines.
+        let records = self.records.as_chunks::<8>().0;
+        records.get(slot.unwrap_or(0) as usize).inspect(|it| cache.fetch(*it));
     }
 
     /// The key's entry whose way `fits`, and has its lease. Its mark is right only if it was learnt with that way.

@@ -17,7 +17,9 @@ use meshgate_wire::{
 use super::*;
 
 const FLOWS: u32 = 120_000;
-const BATCH: usize = 16;
+
+/// As in the agent, so many packets of one read share a turn at the lock if they are quick.
+const BATCH: usize = 64;
 
 /// The sender has so many VMs, and each has flows to so many other hosts.
 const VMS: u32 = 4;

@@ -37,6 +37,7 @@ pub struct Ethernet {
 
 impl Ethernet {
     /// Reads the start of a frame.
+    #[inline]
     pub fn parse(frame: &[u8]) -> Result<Self, BadPacket> {
         let header = frame.first_chunk::<ETHERNET_BYTES>().ok_or(BadPacket::Truncated)?;
         Ok(Self {
@@ -69,6 +70,7 @@ impl Ethernet {
     }
 
     /// The header on the wire.
+    #[inline]
     pub fn to_bytes(self) -> [u8; ETHERNET_BYTES] {
         let mut bytes = [0; ETHERNET_BYTES];
         bytes[..6].copy_from_slice(&self.destination.0);

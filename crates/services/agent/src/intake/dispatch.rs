@@ -39,6 +39,10 @@ const COMPETITION_TIME: Duration = Duration::from_secs(1);
 /// After this many packets, and after each that has caused several, the clock is read and other workers get the lock.
 const PACKETS_PER_PAUSE: usize = 16;
 
+/// But a worker keeps the lock for the rest of one read until it has had it for this long. Each hand-over moves the
+/// datapath to another core's caches, which costs as much as deciding several packets.
+const HOLD_TIME: Duration = Duration::from_micros(40);
+
 /// Fewer packets than this are copied, and share a turn at the lock with those of other sources.
 const MIN_IN_PLACE: usize = 4;
 
@@ -149,9 +153,14 @@ impl Dispatcher {
             let is_alone = access.is_alone();
             access.with(|datapath, turn| {
                 self.begin_turn_at_lock(datapath, turn, is_alone);
-                let mut some = rest.by_ref().take(PACKETS_PER_PAUSE);
-                if !some.all(|it| self.scheduler.offer_single(it, datapath, turn)) {
-                    self.pause_at = 0;
+                loop {
+                    let mut some = rest.by_ref().take(PACKETS_PER_PAUSE);
+                    if !some.all(|it| self.scheduler.offer_single(it, datapath, turn)) {
+                        break self.pause_at = 0;
+                    }
+                    if is_alone || rest.len() == 0 || clock::now() > turn.now + HOLD_TIME {
+                        break;
+                    }
                 }
             });
             access.outbound().flush_if_full();
