@@ -22,8 +22,8 @@ Only the chosen ones were built.
 |---|---|
 | All, once every process has the new format | An agent that is then rolled back would lose packets until its peers heard of that, and for ever without a relay. |
 | A peer that said so in its handshake | Most sessions [have no handshake](first-packets.md), and no bit of a data packet's header is free. |
-| A peer that has lately offered it, in a timestamp packet | This is safe without an operator. But it costs packets and state for each peer, and is needed for one release only. |
-| **All, if the operator says so** | Chosen. Every agent reads them now, and `--share-datagrams` sends them. The next release can make that the default. |
+| A peer that has lately offered it, in a timestamp packet | This is safe without an operator. But it costs packets and state for each peer, and is needed for one release only. It was [chosen later](#by-default). |
+| All, if the operator says so | Chosen at first, as `--share-datagrams`. |
 
 Packets are joined only for one port, since the receiver's kernel gives a datagram to the worker of its first packet. Otherwise a flow's packets would reach different workers, and overtake each other.
 Nothing waits: a socket is flushed after as many packets as before, and at the end of each turn.
@@ -62,3 +62,12 @@ In one of the ten runs with the flag, 1,387 connections were unfinished 100 ms a
 `corvale` with 80 hosts on five loopback machines at 2,000 connections a second passed with the flag on every agent. Between the machines, 10,162 datagrams a second carried tenants' packets without it, and 10,025 with it.
 That is 1.3%, in one run each, and a fleet of 4,000 has fifty times as many peers to spread its packets over. A connection's packets take turns in the two directions, so none finds company.
 [The switch](switch.md) does for the benchmark what this cannot.
+
+## By default
+
+Once busy TAPs [had rings](mapped-rings.md#measurements), UDP was the sender's largest cost, and a flag would have kept the gain from everyone who does not find it. So a receiver now offers to read shared datagrams, and the flag is gone.
+
+The cost that had been feared is small. A sequence's low bits count packets, so a receiver looks at a peer only at every 512th packet, and keeps state only for peers that have just sent one. A peer that sends under 10,000 packets a second gets no offer,
+which is nearly every peer in the main job. The others get at most 100 a second. An offer holds for 50 ms, which is about what a restart takes, so a rollback needs no step of its own. A packet that cannot share is no longer copied once more.
+
+With an agent of 0.4.0 as the sender, and then as the receiver, 120,000 flows lost no packet. A rollback under such a load was not run, and neither was the main job.

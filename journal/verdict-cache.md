@@ -53,6 +53,21 @@ and hits must then leave the lock as in the spike. The voiding is ready for that
 **No gain shows there,** as the spike had foretold. The kernel has 70% of the sender's core. Packets are at 0.19 of Open vSwitch's, against a target of 0.8, and connections at 0.1, against 0.5.
 Connections may have become slower: a short one pays for learning and gets no hit. These runs cannot tell. In the first, a compiler shared the cores.
 
+## What bounds several workers
+
+With [rings and shared datagrams](mapped-rings.md), the code that runs under the lock had 10% of a sender's core and 22% of a receiver's, by its symbols in one profile. The kernel had 71% and 62%.
+So through TAPs the lock would be full at between four and ten workers, less what each hand-over costs. Four workers on real devices need 16 cores, and were not timed. Hits therefore stay under the lock, since the only way out is a second copy of the executor's rules.
+
+Two small things were done. A worker keeps the lock for up to 40 µs, so that a read of 64 packets takes one turn and not four. And the wait for a flow's record "in spite of the prefetch" has a likely cause in the benchmark:
+its table is on the heap, where a record lies across two cache lines, and only the first was fetched. Reading the record before the turn did not end that wait, which a dropped prefetch would have predicted.
+
+| free I/O, at a load of about 100; millions a second | before | after |
+|---|---|---|
+| one worker sends | 1.43, 0.84, 0.79 | 1.11, 0.92, 1.25 |
+| four workers send | 0.73, 0.96, 0.64 | 1.23, 0.68, 0.86 |
+
+That is within the noise. An earlier set, with only the longer turns and some inlining, took four workers from 0.98, 0.71 and 0.45 to 1.19, 0.84 and 0.79. **The target of 3.5 is missed as before:** on free I/O about two thirds of a packet's time is under the lock.
+
 ## Voiding
 
 Three ways were weighed.
@@ -100,5 +115,5 @@ All are now the mutants whose names begin with `cache-`. They were switched on i
 ## What was not built
 
 - **A cache for gateways.** A gateway looks no flow up. In the profile that began this work, its decisions were 15% of its time, and its system calls and loop nearly all the rest. Its workers do take batches in place, and use the cipher outside the lock.
-- **Traits for guests and for the underlay.** Each would have had one implementation. A mapped ring, AF_XDP or vhost-user will show what shape they need.
+- **A trait for the underlay.** It would have one implementation. Devices have had theirs since [the rings](mapped-rings.md).
 - **The peers' windows outside the lock.** See above.

@@ -2,6 +2,7 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{AddressPair, FixedIp, Id, Object, ObjectRef, Router};
+use meshgate_wire::tunnel::Marks;
 
 use crate::{addressees::is_arp, world::*};
 
@@ -328,5 +329,21 @@ fn no_static_route_takes_a_routers_own_address() {
     for address in ["10.0.0.1:0", "10.0.2.1:0", "198.19.0.9:0"] {
         let ping = world.packet(vm, address, Kind::Ping);
         assert_eq!(world.send(vm, &ping).unwrap().1.kind, Kind::Pong, "{address}");
+    }
+}
+
+#[test]
+fn only_a_busy_peer_is_offered_shared_datagrams() {
+    for (pause_ms, is_busy) in [(2, true), (20, false)] {
+        let mut world = World::new();
+        let [client, _] = [(0, "10.0.0.5"), (1, "10.0.0.6")].map(|(host, it)| world.vm(host, it));
+        let connection = world.connect(client, "10.0.0.6:80", UDP).unwrap();
+        for _ in 0..32 {
+            assert!((0..64).all(|_| world.client_speaks(&connection)));
+            world.wait(pause_ms);
+        }
+        let offers = world.capture.iter().filter(|it| it.open().0.marks == Marks::Offer);
+        let offers = Vec::from_iter(offers.map(|it| (it.from, it.to)));
+        assert_eq!(offers, [(1, 0)].repeat(if is_busy { 3 } else { 0 }));
     }
 }
