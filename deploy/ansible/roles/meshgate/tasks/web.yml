@@ -13,7 +13,7 @@
 
 - name: Mark the host
   ansible.builtin.command:
-    argv: [meshgate, proxies, "{{ meshgate_own_flags[1] }}", "{{ meshgate_proxies }}"]
+    argv: [meshgate, proxies, "{{ meshgate_proxies }}", "{{ meshgate_own_flags[1] }}"]
   delegate_to: "{{ meshgate_founder }}"
   changed_when: false
   throttle: 8
