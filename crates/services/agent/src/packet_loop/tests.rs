@@ -190,7 +190,7 @@ fn small_packets_for_one_port_leave_in_one_datagram_and_reach_the_role_as_they_w
     worker.lock().role.patience = Duration::MAX;
     let (mut access, mut intake) = (Access::new(&worker, None), Intake::new(1));
     // The last comes when the receiver's offer has lapsed.
-    let frames = [(62, true), (52, true), (812, true), (60, true), (60, false)];
+    let frames = [(62, true), (52, true), (812, true), (60, true), (61, false)];
     let header = Header { sender: HostId(1), tenant: TenantId(7), ..Header::default() };
     let sealer = |has_offered| meshgate_testkit::sealer(&header, HostId(2), has_offered);
     let packets = frames.map(|(length, _)| {
