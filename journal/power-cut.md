@@ -64,6 +64,29 @@ The two histories above show that no design closes it, short of staying dark. Th
 At 90,000 VMs the store served only after 8 s. A rebooted member takes no client until its database has been compared, and that probation ended with a restart, only to move etcd to its public port.
 Our build of etcd now opens that port on a signal. The restart had needed a proof of its own against a rollback, and turns among the members, and all of that is deleted.
 
+## Results
+
+All ran on eight cores of a machine whose load was 100 to 170 on 32, with unoptimised test builds. So the times are long, and only those side by side compare.
+
+The store alone, with 90,000 VMs in a database of 104 MiB. Each figure is one run, and the three kinds took turns.
+
+| seconds from the start of the processes | a member serves | the members' CPU until then | a relay has loaded it |
+|---|---|---|---|
+| all back, with the restart | 14.0, 11.0, 10.2 | 33, 27, 31 | 16.2, 14.2, 12.9 |
+| all back, without it | 7.9, 4.7, 6.5 | 20, 14, 19 | 10.5, 6.6, 8.4 |
+| one dead: the interim copy is ready | 8.2, 8.5, 7.0 | 14, 14, 15 | not run |
+
+The review's script, with one member dead, now has its last VM's first answer after 3.7 s. `corvale-power` gives the time until the first, median and last VM reaches another:
+
+| hosts, VMs | all back | one dead |
+|---|---|---|
+| 20, 450 | 0.8, 1.0, 1.3 s | 2.5, 2.7, 2.8 s |
+| 80, 1,800; invalid, since the generator ran 2 s late | 1.8, 2.3, 2.7 s | 2.9, 3.7, 4.4 s |
+
+In the second run the last VM reached the outside only after 6.7 and 9.3 s, and 9,110 connections failed while the machine stalled. A run with 90,000 VMs on 150 hosts did not get past its start on that machine.
+
+A member waits 1 s before it offers a copy. It reads the copy in ranges, since a listing needs a second member.
+
 ## What went wrong
 
 - The supervisor offers the copy on etcd's own port, since firewalls already let relays through there. At first it refused etcd's clients with a TLS alert. Relays and API servers take that for wrong credentials, so one that started late ended at once.
