@@ -81,9 +81,11 @@ The review's script, with one member dead, now has its last VM's first answer af
 | hosts, VMs | all back | one dead |
 |---|---|---|
 | 20, 450 | 0.8, 1.0, 1.3 s | 2.5, 2.7, 2.8 s |
+| the same twice more; invalid, since the generator ran 1.4 s late | 2.1, 2.5, 2.9 and 1.8, 2.1, 2.5 s | 3.9, 4.4, 4.7 and 3.2, 3.4, 3.8 s |
 | 80, 1,800; invalid, since the generator ran 2 s late | 1.8, 2.3, 2.7 s | 2.9, 3.7, 4.4 s |
 
-In the second run the last VM reached the outside only after 6.7 and 9.3 s, and 9,110 connections failed while the machine stalled. A run with 90,000 VMs on 150 hosts did not get past its start on that machine.
+No run showed a leak or a wrong delivery, but none passed either. The first failed on 76 resets that the benchmark did not yet know, and the invalid ones lost 1,241 to 9,110 connections.
+In the last, some VMs reached the outside only after 6.7 and 9.3 s. A run with 90,000 VMs on 150 hosts did not get past its start on that machine.
 
 A member waits 1 s before it offers a copy. It reads the copy in ranges, since a listing needs a second member.
 
