@@ -39,7 +39,8 @@ at a load of 100 to 230 on 32 cores. So the rates vary threefold, and the CPU ti
 | connections: thousands a second | 15, 16, 56 | 6, 5, 10 | 6, 12, 25 | 8, 21, 25 |
 | a round trip's median, in µs | 14, 13, 12 | 226, 173, 56 | 240, 225, 45 | 185, 55, 48 |
 
-One run with rings lost 3,974 packets of the 120,000 flows. That was not traced; a stall of its core would do it. The benchmark now sends each flow about four packets before it is timed.
+One run with rings lost 3,974 packets of the 120,000 flows. A later one of the last column did 99,000 a second and lost 202, beside 194,000 and 1,024 for Open vSwitch.
+Neither loss was traced; a stall of a core would do it. The benchmark now sends each flow about four packets before it is timed.
 Without that, half of a slow system's timed packets were its caches' misses.
 
 **The last column is 0.74 to 1.6 of Open vSwitch's rate, but that does not show the target of 0.8.** Open vSwitch spins, and suffers more from a shared core. In two earlier runs in which it had its cores it did 539,000 and 586,000 packets,
@@ -59,4 +60,4 @@ We had hoped that a ring for sending would help, and it is the slowest. XDP can 
 **vhost-user avoids that write, and was not begun.** It must come whole. The spike's guest lost its carrier at each restart, so another process must hold the socket and the guest's memory meanwhile.
 It also needs offloads, a log of dirty pages for live migration, Nova's binding, the hook, and a defence against memory that is cut short. `Medium` (`agent/net/device`) is where it would join. With it, [the lock](verdict-cache.md#what-bounds-several-workers) becomes the wall.
 
-**Gateways** still read and write their TUN with one call for each packet. AF_XDP was not built.
+**Gateways** still read and write their TUN with one call for each packet. AF_XDP was not built. In one pair of runs at a load of 110, 41,000 packets a second came in through a gateway before, and 40,000 after.
