@@ -20,6 +20,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, what each family costs, and judges for both.
 - [load-balancers](load-balancers.md): who picks a member, how a gateway finds a connection again, and leases for health.
+- [web-load-balancers](web-load-balancers.md): TLS and L7 rules behind today's balancer, and where the keys go.
+- [web-proxies](web-proxies.md): running HAProxy for a tenant, without a failed request or a way out of its jail.
 - [services-ports](services-ports.md): ports of Octavia, Trove, Ironic and SR-IOV, and a VIP that a service borrows.
 - [udp-claims](udp-claims.md): how a balanced UDP flow keeps its member, and where none can.
 
@@ -39,6 +41,10 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [rounds](rounds.md): what 1,000 changes a second cost relays and hosts.
 - [quick-elections](quick-elections.md): noticing a frozen leader or relay within 50 ms.
 - [zones](zones.md): losing a whole zone, and four designs for a NAT record that outlasts one.
+- [power-cut](power-cut.md): why writes wait for a dead store member, and how VMs talk meanwhile.
+- [asking-in-turns](asking-in-turns.md): 400,000 boots that jammed the gateways with their questions.
+- [floods](floods.md): a flood at one address, and a surge that still breaks connections.
+- [size](size.md): a region's set-up, a write queue that never ended, and starts at a million ports.
 - [packs](packs.md): a large tenant's snapshot, packed once for all who join.
 - [starts](starts.md): starts of relays and API servers at a million ports, and why there is no checkpoint.
 - [lists](lists.md): one catalog for every list's filters and order.
@@ -92,6 +98,9 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [stale-hosts](stale-hosts.md): carried streams and one version floor, in place of verdicts repeated for stale peers.
 - [verdict-cache](verdict-cache.md): a cache of verdicts in each worker, and what voids it.
 - [shared-datagrams](shared-datagrams.md): several small packets in one datagram.
+- [mapped-rings](mapped-rings.md): a ring for a busy device, and the write to a TAP that now stands in the way.
+- [lost-connections](lost-connections.md): a reset for a connection that is lost, and for no other.
+- [ordinary-traffic](ordinary-traffic.md): one address for each VM, reserved ports, GRE, direct server return and offloads.
 - [owners](owners.md): giving each feature of a host its own state, with the simulator's digests as proof.
 - [host-stages](host-stages.md): verdicts as data, and state machines for ports and migrations.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.

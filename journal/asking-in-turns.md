@@ -20,5 +20,8 @@ A table that has lost state still sends its first question at once, since packet
 An answer to an earlier turn starts no new one. Otherwise each timeout would leave one more question under way for good. Turns go round the ports in order, so one that is never answered costs the others one turn.
 
 **What it gains by itself.** In the test with 30 boots on one host, two silent gateways get 20 questions in 10 s, where each port used to send that many.
+In [the next run of `region`](where-the-time-goes.md#region), hosts sent 7.3 million messages, and the first try rose from 55% to 99%. That run had a quarter more machines for its hosts, the switch, and other changes too.
 
 **What is left.** A VM that has been bound away from a silent host tells every gateway so once a second, for as long as that host stays silent. That is 600 messages in the same test. It does not grow when a gateway is slow.
+The first questions of lost tables take no turns. When a zone came back with empty disks, gateways dropped 840,000 packets as overdue, which is about the number of those questions.
+Turns for them would make a live gateway look silent, and a host [opens DNS flows](zones.md#dns-beside-a-dead-gateway) after 250 ms of that.

@@ -176,3 +176,46 @@ Each needs more cores than one machine has, or real round trips between the cont
 2. Do the full load and the churn still hold with the new queues, and does a short stall of a relay still move crowds?
 3. What does a lost zone cost the others now?
 4. After a power cut, how soon do 90,000 VMs talk again, with all store members and with one dead?
+
+Two clusters had 110 and 126 machines: six of 8 cores for the coordinator, the store and the API servers, 24 of **3 cores** for relays, and 8 cores for the rest. The agents were the plain ones. Each row is one run, and no machine was left out.
+Three cores were too few. The tunnel takes one, and in `corvale-churn` bare packets to the relays' machines took 51 to 115 ms at p99.
+
+| run | commit | connections a second | time to effect | the limit | violations | verdict |
+|---|---|---|---|---|---|---|
+| [region 1](runs/0.5.0/region-1.md) | 08efa5e7 | 25,000 | never | 90; 13,770 | 917,000 | failed |
+| [region 2](runs/0.5.0/region-2.md), with the switch | 0ae8c5fd | 25,000 | 419; 4,347 | 51; 133 | 1.65 million late, 248 broken, 72 failed, **4 wrongly allowed** | failed |
+| [churn 4](runs/0.5.0/churn-4.md) | 0ae8c5fd | 25,000 | 124; 1,545 | 26; 104 | 0 | **passed** |
+| [zones 3](runs/0.5.0/zones-3.md), with the switch | 0ae8c5fd | 50,000 | 44; 406 | | 4 broken, 99 failed | failed |
+| [power 1](runs/0.5.0/power-1.md), with the switch | 0ae8c5fd | 25,000 | 32; 100 while calm | | 0 | **passed** |
+
+### Region
+
+The runs lasted 28 s, with the burst from second 16. The first [jammed its gateways](asking-in-turns.md) before it began. In the second, that was over before the warm-up ended, but it still cost 121 connections.
+Until the burst, a second's median change took 75 to 120 ms, and its slowest 320 to 970. So **the steady state misses its 250 ms.** In the burst the median rose to 1.7 s, and the last hosts fell 6 s behind.
+The four packets that were wrongly allowed came then. They were probes of deleted rules, and were not traced further.
+
+| an edit on most hosts, ms | the store answers | half of the hosts | 90% | the last |
+|---|---|---|---|---|
+| `corvale-churn`: p50; p99 | 30; 141 | 67; 204 | 118; 602 | 255; 2,803 |
+| `region` | 30; 454 | 76; 531 | 168; 1,602 | 575; 5,578 |
+
+**What stands in the way is the slowest relay.** In `region`, half of the relays had sent an edit after 67 ms, and the last after 1,856. Agents changed their streams 70,000 times, or six times each, and 22,000 times in `corvale-churn`.
+Hosts' machines were 46% idle, and relays used 0.6 of a core each. Whether the moves shortened the tail or made it is not known: no run was made without them, and their reasons were not kept.
+
+The burst of `corvale-churn` now has no refusal, and a write takes 174 ms at p99. Its changes still take up to 2.8 s, where the target is 1 s.
+
+### A lost zone, again
+
+The workload moves floating IPs again. The loss itself now meets its 300 ms: the slowest change took 227 ms after the death. After the freeze it took 165, without the 30 calls that met the frozen API server, and **991 with them.**
+
+The run fails when the dead zone returns with empty disks. Its 26,000 VMs each need a new term from the store, which grants about 3,500 a second. The printed failures all began in that first second, and a guest gives up after its try at 6.2 s.
+The four broken connections came as the last terms did, while gateways dropped 840,000 packets as overdue. Bare packets passed throughout.
+
+### A power cut
+
+| seconds from the start of the processes | the API answers | the first VM talks | the median | the last | target |
+|---|---|---|---|---|---|
+| every machine returns | 8.4 | 8.5 | 14.9 | 18.4 | 10: **missed** |
+| one store member stays dead | when it returns | 9.8 | 19.4 | 23.3 | 30: met |
+
+Two stretches stand in the way. The store serves after about 5 s, and relays need 3 more to read it. Then hosts join for 10 s, in which each of the eight relays uses one full core. They made 110,000 handshakes in the run's three starts, and 48,000 would have done.
