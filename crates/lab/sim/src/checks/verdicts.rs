@@ -87,15 +87,20 @@ impl Verdicts {
             |end| format!("{party:?} got {packet:?}, which {end:?} denies: {connection:?}");
 
         // What the receiver knows binds a held packet too, below.
-        let taken = self.taken.get(&packet.mark).filter(|_| sent.side == Side::Client);
-        let passed_earlier = client.zip(taken).and_then(|(end, &since)| {
-            let held = cloud.1.received(end.host, end.vm.tenant, since);
-            let ends =
-                held.take_while(|&it| it < end.version).map(|version| End { version, ..end });
-            ends.filter(|&it| allows(Some(it), cloud, may_call)).last()
-        });
-        let client =
-            if allows(client, cloud, may_call) { client } else { passed_earlier.or(client) };
+        let taken = self.taken.get(&packet.mark);
+        let as_sent = |end: Option<End>, is_allowed: &dyn Fn(&State, ObjectRef) -> bool| {
+            let passed_earlier = end.zip(taken).and_then(|(end, &since)| {
+                let held = cloud.1.received(end.host, end.vm.tenant, since);
+                let ends =
+                    held.take_while(|&it| it < end.version).map(|version| End { version, ..end });
+                ends.filter(|&it| allows(Some(it), cloud, is_allowed)).last()
+            });
+            if allows(end, cloud, is_allowed) { end } else { passed_earlier.or(end) }
+        };
+        let (client, server) = match sent.side {
+            Side::Client => (as_sent(client, &may_call), server),
+            Side::Server => (client, as_sent(server, &may_answer)),
+        };
         require!(allows(client, cloud, may_call), "egress", "{}", denied(client));
         // Without its flow, a server's datagram is a call of its own.
         let may_be_a_call = sent.side == Side::Server
