@@ -91,6 +91,14 @@ class Excuses(unittest.TestCase):
         self.assertEqual([breaches(judge.no_loops, *story, *[hop] * count) for count in (1, 2)], [0, 1])
         self.assertEqual([breaches(judge.no_late_packets, *story, arrived(t)) for t in (2, 9)], [0, 1])
 
+    def test_only_a_loss_of_flows_under_a_connection_excuses_its_reset(self):
+        story = flow(protocol="tcp") | {"t": 5}, event("place", 0, guest="red", host="h0", how="boot")
+        reset = event("reset", 20, flow=1, error="Connection reset by peer")
+        for t, node, kind, count in (10, "h0", "lose_state", 0), (10, "h0", "kill", 1), (10, "h1", "reboot", 1), (1, "h0", "reboot", 1), (30, "h0", "reboot", 1):
+            fault = event("fault", t, end=t + 1, node=node) | {"kind": kind}
+            self.assertEqual(breaches(judge.no_resets, *story, fault, reset), count)
+            self.assertEqual(breaches(judge.no_resets, *story, fault, reset | {"error": "the stream holds b'x'"}), 1)
+
     def test_a_refused_claim_gives_no_address(self):
         for status, count in (409, 1), (504, 0):
             self.assertEqual(breaches(judge.own_public_address, claim(0, "red", status), flow(), arrived(1)), count)

@@ -9,4 +9,5 @@ The server's rules stop admitting the connection meanwhile, and the segment is t
 **Whose fault.** The check says that a packet may pass by any version that its sender had between reading it and sending it on, but applies that only to a client's packets.
 With the same rule for a server's, all three seeds are clean. So each segment was allowed by a version that its host had while it held it, and came well within the 3 s of promise 1.
 
-**Open.** The check is unchanged, because that change loosens it and nobody else has read it. The other way is to judge the sender again when a held packet is released on the same host.
+**Decided.** Somebody who wrote neither the check nor the floor read that change. They found the packet to be no wrong answer, and the change looser than it had to be, since no second check stands behind a server's packet.
+So it applies only where both VMs are on one host.

@@ -86,7 +86,7 @@ impl Verdicts {
         let denied =
             |end| format!("{party:?} got {packet:?}, which {end:?} denies: {connection:?}");
 
-        // What the receiver knows binds a held packet too, below.
+        // What the receiver knows binds a client's held packet too, below.
         let taken = self.taken.get(&packet.mark);
         let as_sent = |end: Option<End>, is_allowed: &dyn Fn(&State, ObjectRef) -> bool| {
             let passed_earlier = end.zip(taken).and_then(|(end, &since)| {
@@ -99,7 +99,10 @@ impl Verdicts {
         };
         let (client, server) = match sent.side {
             Side::Client => (as_sent(client, &may_call), server),
-            Side::Server => (client, as_sent(server, &may_answer)),
+            Side::Server if client.zip(server).is_some_and(|(a, b)| a.host == b.host) => {
+                (client, as_sent(server, &may_answer))
+            }
+            Side::Server => (client, server),
         };
         require!(allows(client, cloud, may_call), "egress", "{}", denied(client));
         // Without its flow, a server's datagram is a call of its own.
