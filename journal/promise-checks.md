@@ -757,3 +757,33 @@ All ran on one busy machine of 32 cores. Its load average was about 80 for the f
 | `stateless_groups` | 2 | 206 | A reply passed that a remaining rule allows. | The check was wrong, and is mended. |
 
 Six episodes were incomplete with all three seeds. Played again with seed 7301, they passed.
+
+## The tests that changed between 777e8ba8 and 23c37e21
+
+Somebody who wrote none of these changes read them, and ran none of them. This table has those that are looser.
+
+| change | what now passes | verdict |
+|---|---|---|
+| The simulator lets [a server's held packet](bugs/0.4.0/a-held-answer-and-a-later-rule.md) pass by an earlier version. | A packet that was allowed after its host had read it, if its client is on that host. | Justified. Rows 24 and 71 allow 3 s, and between two hosts the same wait already passed. The first version also excused packets that left the host, and was narrowed. No check bounds that wait. |
+| Row 78 and `docs/promises.md` count each DNS query as a connection. The benchmark's short UDP exchanges are now queries. | A live socket gets a second public port after a loss of state, and a late answer may reach another socket of its VM. | **Not justified by the promises as they stood.** Rows 5, 7 and 16 have no exceptions, and [the journal](zones.md) had refused this for that reason. It is a trade that the manual now states. The benchmark's oracle is unchanged. |
+| The simulator and the benchmark know a host's reset. | Any bare reset that matches no connection of its receiver, even at another tenant's VM. It used to count as corrupt or damaged. | **Looser than is needed.** Both catch a reset of a connection that then goes on, in the benchmark only at the caller. Neither would see one that leaks. They should count a reset as wrong if its receiver has never had that tuple. |
+| `differential.rs` knows an answer by its addresses. | An answer from any port, or from the outside, in a flow whose call the rules allow. | **Looser than is needed.** The manual asks for the same project, a right to the address, and a way to the callee. Only directed tests guard those. [They held on real processes.](bugs/0.4.0/floods-and-ordinary-traffic-from-outside.md) |
+| Row 26 and `no_resets` allow a reset after a host has lost its flows. | A reset after a reboot or a loss of state on any host that either guest has had since the connection opened. | Justified for the guest's host at the time of that fault, since row 7 already drops such a connection. **Looser than is needed** for a host that the guest had left, or came to later. |
+| Row 86 lets a flow be replaced that a peer has opened and that has had one exchange. | Its loss at a quota or in a full table. | Weaker. The five promises allow that drop. Row 85 has the same exception, and does not name it. |
+| Row 28 stops traffic between projects beside a gateway that has a relay. | More drops on a host without relays. | Justified, since row 4 comes first. |
+| A steady relay that freezes alone is left within 130 ms, where it was 70. | 60 ms more. | Justified. No promise names that time. The test now also requires that a stall of 100 ms moves nobody, and two relays keep the 70 ms. |
+| Two tests of pauses wait 500 ms after the pause. | A woken host holds its packets for that long. | As strict about expiry, which they test. Row 28 says that no packet waits for the control plane, and does not name this wait. |
+| Row 88 is unchanged, but an interim copy now confirms an agent's config. | A config from one member's log. | Weaker in effect. It keeps rows 16 and 19 only if some disk that is heard shows the latest write. |
+| `flows_expire_by_their_state` waits five days. | A longer life. | Justified. Row 85 is a least time. |
+| The API's generated tests. | A `provisioning_status` that changes without a revision, and a NAT range that outlasts its router's last route. | The first follows from proxies. The second is narrow, and touches none of the five promises. |
+| Octavia's suite waits 30 s for a build, where it was 5. | Slower builds, also without proxies. | No promise names that time. |
+
+These are as strict as before:
+
+- **The store's rollback tests** kill etcd where probation used to restart it. They still require that the member waits and that no write is lost, but no longer that it says why. Three tests were deleted with that restart. The test of a member without a guard is unchanged in substance.
+- **The datapath's tests** take only the exact reset to a segment's own sender for a drop. Other port numbers, a fourth NAT address and a second copy of a DNS flow are exact figures of the new design.
+- **Case V9b** heals its host if nobody got the datagrams, and still fails if the former owner gets one, before or after. The case of a stranger at a carrier only reads a greeting first.
+- **The promise checker** finds a tracer at the end of a shared datagram, and lets a proxy's host hold its tenant.
+- **The benchmark** reads the same fields back, from two servers. Its hosts now start after the load, so they no longer follow that load as changes. Only the new `power_cut` event has a new excuse, which is for drops, and has no limit but the run's end.
+
+Row 56, `corvale-zones`, the tests of the verdict cache and the mutants are stricter. `lost-tables.toml` is new, and fails.

@@ -21,3 +21,4 @@
 - [The checker took a slow write for a wrong refusal](a-slow-write-taken-for-a-wrong-refusal.md)
 - [Two races in tests](two-races-in-tests.md)
 - [A held answer arrives after its rule has gone](a-held-answer-and-a-later-rule.md)
+- [Floods and ordinary traffic, tried from outside](floods-and-ordinary-traffic-from-outside.md)
