@@ -22,7 +22,7 @@ So a proxy needs no route, and its own rules let it talk to nothing but the VIP.
 Two balancers on one VIP cannot be told apart. So a member on a proxy's port always sees the client, while its rules still judge the VIP. That is two conditions in `pipeline/balancer/member.rs`.
 The second also keeps clients from calling a proxy directly, past `allowed_cidrs`.
 
-The first draft removed a member's hidden listener in the write that deleted it. Proxies learn of that some tens of milliseconds after the member's host, and would have sent requests into nothing. It now stays for 30 s.
+The first draft removed a member's hidden listener in the write that deleted it. Proxies learn of that some tens of milliseconds after the member's host, and would have sent requests into nothing. It then stayed for 30 s, which was too short too: see below.
 
 ## Where the config is
 
@@ -56,6 +56,19 @@ The first change still ends connections. To keep them, a client's host would hav
 | **A floating IP to a small hidden network, whose router has no address of its own** | Members see an inner address, and not the public one. |
 
 Making the inner address the public one needs a subnet around it, and gateways refuse clients from a tenant's own subnets. That would have shut out the neighbouring public address.
+
+## What a first user found
+
+Someone who wrote none of it tried it for twenty minutes.
+
+| case | fix |
+|---|---|
+| A guest of a shared network gave its proxy's port a floating IP. Only the pass in the owner's tenant refused that, and so refused its copy for ever. `meshgate wait` then failed for everybody. | It is refused where the guest's write is decided. No check refuses a copy. |
+| A hidden listener admitted the proxies by address. A VM whose pair covers the subnet took one, and reached members past TLS and all policies. | The member's host checks the caller's port. |
+| A hidden listener moved aside for a tenant's new one on its port, so old proxies reached the wrong pool. | Both keep the port, and the caller's address chooses. These two are further changes to the datapath. |
+| An idle connection brought a request by the old config after its member's hidden listener had gone. | That also waits out the idle timeout. |
+| A hidden listener went by the clock, while a WebSocket to a former pool or a proxy that could not reload still used it. | It stays while its member is up, or a proxy serves an older config. |
+| Taking a host out removed its proxies at once. | They are drained. |
 
 ## Regular expressions
 

@@ -101,6 +101,10 @@ pub struct Listener {
     /// The most connections that may be open at a time, at all of its members together.
     #[schema(7)]
     pub connection_limit: Option<u32>,
+    /// Only its balancer's [proxies](crate::proxy) may call it, whose ports have that as their group. For other
+    /// clients, another listener may have the same port.
+    #[schema(1001, must_understand)]
+    pub is_for_proxies: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -119,7 +119,9 @@ fn without_unshown(resource: &Resource) -> Resource {
         }
         Resource::Subnet(it) => (it.uplink_port, it.object.users) = (None, None),
         Resource::Router(it) => it.object.public_address = None,
-        Resource::Balancer(it) => (it.object.floating, it.last_way_port) = (None, 0),
+        Resource::Balancer(it) => {
+            (it.object.floating, it.last_way_port, it.draining) = (None, 0, Vec::new())
+        }
         Resource::Listener(it) => (it.object.pool, it.proxied) = (it.pool(), None),
         Resource::Monitor(it) => (it.object.up, it.is_left_to_proxies) = (it.is_up(), false),
         Resource::Member(it) => {

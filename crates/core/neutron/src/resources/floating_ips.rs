@@ -216,6 +216,7 @@ pub(crate) fn reach(
     port: Id,
     address: Option<IpAddr>,
 ) -> Result<Association> {
+    super::lbaas::require_unowned(tenant, port)?;
     let ip = choose_address(tenant.get(port).ok_or_else(Error::no_such_path)?, address)?;
     let gateway = tenant.get(ip.subnet).and_then(|it: &Subnet| it.object.gateway);
     let is_default = |id| gateway.is_some_and(|at| tenant.ids(Key::Interface(id, at)).count() > 0);

@@ -34,6 +34,9 @@ pub struct Balancer {
     /// The port of its VIP that was last given to a [way](Purpose::Way).
     #[schema(6)]
     pub last_way_port: u16,
+    /// The proxy ports that get no new connection and will be removed, each with since when, in seconds since 1970.
+    #[schema(7)]
+    pub draining: Vec<(Id, u64)>,
     /// The floating IP that clients are shown as its VIP, if they have asked for one on an external network.
     #[schema(1001, must_understand)]
     pub public_vip: Option<Id>,

@@ -176,7 +176,22 @@ fn an_unmarked_host_keeps_its_proxy_until_its_successor_serves() {
     assert!(site.api.tend_proxies());
     assert!(site.hosts().ends_with(&[14, 15]) && !site.api.tend_proxies());
     site.serve();
-    assert!(site.api.tend_proxies());
+    let state = |site: &mut Site| {
+        assert!(site.api.tend_proxies() && !site.api.tend_proxies());
+        let parts = site.api.cloud.tenants.values().flat_map(|it| it.all::<ProxyPart>());
+        let drained = parts
+            .filter(|it| matches!(&it.1.object, Some(Object::Member(it)) if it.weight == 0))
+            .count();
+        let ports = site.ports();
+        let closed =
+            ports.iter().filter(|it| site.api.sent(it).1.proxy.unwrap().frontends.is_empty());
+        (ports.len(), drained, closed.count())
+    };
+    assert_eq!(state(&mut site), (4, 1, 0));
+    site.api.cloud.elapsed += 3;
+    assert_eq!(state(&mut site), (4, 1, 1));
+    site.api.cloud.elapsed += 57;
+    assert_eq!(state(&mut site), (3, 0, 0));
     assert!(site.hosts().ends_with(&[13, 15]));
 }
 
@@ -186,8 +201,9 @@ fn a_deleted_members_way_lingers_and_its_port_goes_to_no_other() {
     let (first, line) = (site.ways(), format!("PUT lbaas/pools/{}/members", site.pool));
     site.api.ok(&line, json!({"members": []}));
     assert!(site.config().backends[0].servers.is_empty());
+    site.api.cloud.elapsed += 79;
     assert!(!site.api.tend_proxies() && site.ways() == first);
-    site.api.cloud.elapsed += 30;
+    site.api.cloud.elapsed += 1;
     assert!(site.api.tend_proxies() && site.ways().is_empty());
     site.api.ok(&line, json!({"members": [{"address": "10.0.0.100", "protocol_port": 81}]}));
     let second = site.ways();
@@ -196,8 +212,30 @@ fn a_deleted_members_way_lingers_and_its_port_goes_to_no_other() {
     let listener =
         json!({"loadbalancer_id": site.id, "protocol": "TCP", "protocol_port": second[0]});
     site.api.ok("POST lbaas/listeners", json!({"listener": listener}));
-    assert_ne!(site.ways(), second, "a way makes room for a listener");
+    assert_eq!(site.ways(), second, "a way shares its port with a listener");
     assert_eq!(site.ways(), [site.config().backends[0].servers[0].via.port()]);
+}
+
+#[test]
+fn a_way_stays_while_its_member_is_up_or_a_proxy_serves_an_older_config() {
+    let mut site = Site::new();
+    site.serve();
+    site.api.ok(
+        &format!("PUT lbaas/listeners/{}", site.listener),
+        json!({"listener": {"default_pool_id": null}}),
+    );
+    site.serve();
+    site.api.cloud.elapsed += 1_000;
+    assert!(!site.api.tend_proxies() && site.ways().len() == 1);
+    site.api.ok(
+        &format!("PUT lbaas/listeners/{}", site.listener),
+        json!({"listener": {"hsts_max_age": 1}}),
+    );
+    site.api.delete(&format!("lbaas/pools/{}", site.pool));
+    site.api.cloud.elapsed += 1_000;
+    assert!(!site.api.tend_proxies() && site.ways().len() == 1);
+    site.serve();
+    assert!(site.api.tend_proxies() && site.ways().is_empty());
 }
 
 #[test]
@@ -312,6 +350,8 @@ fn text_that_could_be_syntax_or_run_away_is_refused() {
         regex("(*LIMIT_MATCH=9999999)a"),
         regex(r"(a)\1"),
         regex("(?R)"),
+        regex("[:alpha:]"),
+        regex("(?P<a.b>a)"),
         regex("[[a](?R)]"),
         regex("(a{100}){100}"),
         json!({"type": "FILE_TYPE", "compare_type": "CONTAINS", "value": "a"}),
@@ -443,6 +483,9 @@ fn a_guests_proxies_are_its_own_and_go_when_it_is_evicted() {
     let ports = site.ports();
     assert!(ports.len() == 3 && ports.iter().all(|it| site.api.sent(it).1.guest.is_some()));
     assert_ne!(site.config().version, Version::ZERO);
+    let floating =
+        json!({"floatingip": {"floating_network_id": site.api.public, "port_id": ports[0]}});
+    site.api.refused("POST floatingips", floating, 409, "proxy");
     site.api.sign_in("alice").delete(&format!("ports/{}", text(&made["vip_port_id"])));
     assert_eq!(site.ports().len(), 3);
 }

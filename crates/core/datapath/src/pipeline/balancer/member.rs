@@ -317,6 +317,11 @@ fn check_new(
     let (balancer, key) = (service.balancer, &flow.original);
     let me = view.tenant.ports.get(view.id).filter(|_| member.port == Some(view.id));
     let served = (service, member, me.ok_or(DropReason::FlowCut)?);
+    // A VM may have a pair that covers a proxy's address.
+    let is_proxy = |it: PortEntry| it.groups().contains(&service.listener.balancer);
+    if service.listener.is_for_proxies && !view.tenant.ports.get(flow.peer).is_some_and(is_proxy) {
+        return Err(DropReason::SourceNotAllowed);
+    }
     if view.tenant.is_parted_from(balancer, view.port.network, member.address) {
         return Err(DropReason::NoRoute);
     }

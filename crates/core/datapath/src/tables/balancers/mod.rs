@@ -106,8 +106,19 @@ impl Balancers {
 
     /// What serves a client's packet for a balancer.
     pub fn service(&self, balancer: Id, key: &FlowKey) -> Result<Service<'_>, DropReason> {
-        let mut ids = self.by_service.get((balancer, key.protocol, key.destination_port));
-        let id = ids.next().ok_or(DropReason::NoListener)?;
+        let ids = self.by_service.get((balancer, key.protocol, key.destination_port));
+        let fit = |id: &Id| match self.listeners.get(id) {
+            Some(it) if it.is_for_proxies => {
+                if it.allows(key.source) {
+                    0
+                } else {
+                    2
+                }
+            }
+            _ => 1,
+        };
+        let id = ids.reduce(|one, other| std::cmp::min_by_key(one, other, fit));
+        let id = id.ok_or(DropReason::NoListener)?;
         self.service_of(id, Some(key.source))
     }
 

@@ -35,7 +35,7 @@ const TIMEOUTS: [(&str, u32); 4] = [
 ];
 
 /// How long hosts keep an idle TCP connection.
-const MAX_TIMEOUT_MS: u32 = 7_440_000;
+pub(super) const MAX_TIMEOUT_MS: u32 = 7_440_000;
 
 const EDITABLE: &[&str] = &[
     "default_tls_container_ref",

@@ -20,7 +20,7 @@ fn is_of_vip(tenant: &Tenant, id: Id) -> bool {
     tenant.resource(id).and_then(Resource::common).is_some_and(|it| it.is_balancers)
 }
 
-/// For the resource that a request's path names.
+/// For the resource that a request's path names, and the port of a floating IP.
 pub fn require_unowned(tenant: &Tenant, id: Id) -> Result<()> {
     let is_proxy = tenant.get(id).is_some_and(|it: &Port| it.object.proxy().is_some());
     if is_proxy || is_of_vip(tenant, id) { Err(refusal(tenant, id)) } else { Ok(()) }
@@ -28,10 +28,8 @@ pub fn require_unowned(tenant: &Tenant, id: Id) -> Result<()> {
 
 /// For a port that any write has put, which may have named it or its network in a body.
 pub fn check_port(tenant: &Tenant, id: Id, old: Option<&Port>, new: &Port) -> Result<()> {
-    let uses = |Port { object: it, .. }: &Port| {
-        let detail = it.detail.as_ref().map(|it| (it.floating.len(), it.forwards.len(), it.trunk));
-        (it.binding, it.prepared, it.router, detail)
-    };
+    // A floating IP is refused where its own write is decided. That may be in another tenant, and its copy must not be.
+    let uses = |Port { object: it, .. }: &Port| (it.binding, it.prepared, it.router, it.trunk());
     let is_balancers = || {
         new.common.is_balancers
             || new.object.proxy().is_some()

@@ -6,20 +6,21 @@
 use regex_syntax::{
     ast::{
         self, AssertionKind, Ast, ClassSetBinaryOp, ClassSetItem, Flag, Flags, FlagsItemKind,
-        HexLiteralKind, Literal, LiteralKind, parse::ParserBuilder,
+        GroupKind, HexLiteralKind, Literal, LiteralKind, parse::ParserBuilder,
     },
     hir::{Hir, HirKind, translate::TranslatorBuilder},
 };
 
 /// The most parts that one may have, once each counted repetition is written out.
 const MAX_PARTS: usize = 1_000;
+const MAX_NAME_BYTES: usize = 32;
 const MAX_DEPTH: u32 = 32;
 
 /// An error says what is wrong with it.
 pub fn check(text: &str) -> Result<(), String> {
     let parsed = ParserBuilder::new().nest_limit(MAX_DEPTH).build().parse(text);
     let parsed = parsed.map_err(|it| it.kind().to_string())?;
-    ast::visit(&parsed, Shared)?;
+    ast::visit(&parsed, Shared(text))?;
     let meaning =
         TranslatorBuilder::new().unicode(false).utf8(false).build().translate(text, &parsed);
     let meaning = meaning.map_err(|it| it.kind().to_string())?;
@@ -42,11 +43,16 @@ fn require(holds: bool, otherwise: &'static str) -> Verdict {
 }
 
 /// Refuses what the two read differently.
-struct Shared;
+struct Shared<'a>(&'a str);
+
+/// Whether PCRE2 takes these brackets for `[:name:]`, `[.name.]` or `[=name=]`.
+fn is_posix(class: &str) -> bool {
+    matches!(class.as_bytes(), [b'[', first @ (b':' | b'.' | b'='), .., last, b']'] if first == last)
+}
 
 const SETS: &str = "escape each [, &&, -- and ~~ within brackets";
 
-impl ast::Visitor for Shared {
+impl ast::Visitor for Shared<'_> {
     type Output = ();
     type Err = &'static str;
 
@@ -60,6 +66,15 @@ impl ast::Visitor for Shared {
         };
         match ast {
             Ast::Flags(it) => check_flags(&it.flags),
+            Ast::Group(it) if let GroupKind::CaptureName { name, .. } = &it.kind => require(
+                name.name.len() <= MAX_NAME_BYTES
+                    && name.name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_'),
+                "a group's name has up to 32 letters, digits and underscores",
+            ),
+            Ast::ClassBracketed(it) => require(
+                !is_posix(&self.0[it.span.start.offset..it.span.end.offset]),
+                "write a named class within brackets, as in [[:alpha:]]",
+            ),
             Ast::Group(it) => it.flags().map_or(Ok(()), check_flags),
             Ast::Literal(it) => check_literal(it),
             Ast::Assertion(it) => require(

@@ -14,12 +14,12 @@ mod placement;
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Format, Id, proxy::Proxy};
+use meshgate_model::{Format, Id, Version, proxy::Proxy};
 pub use placement::{Fitness, ProxyHost, due, tend};
 
 use super::{balancer_of, children, content::TERMINATED, policies, unsupported};
 use crate::{
-    Caller, Edit, Error, Resource, Tenant,
+    Caller, Edit, Error, Resource, Site, Tenant,
     http::Result,
     state::{
         Kind, Port,
@@ -54,6 +54,16 @@ pub fn has_any(tenant: &Tenant, balancer: Id) -> bool {
 /// They name their balancer as their only security group.
 pub fn ports_of(tenant: &Tenant, balancer: Id) -> impl Iterator<Item = (Id, &Port)> {
     tenant.naming::<Port>(balancer)
+}
+
+/// Whether none of them still serves an older config than its port has.
+fn are_current(tenant: &Tenant, balancer: Id, site: &dyn Site) -> bool {
+    ports_of(tenant, balancer).all(|(id, Port { object: port, .. })| {
+        let report =
+            port.binding.and_then(|it| site.proxy_report(it.host.id, tenant.object_ref(id)));
+        let serves = report.map(|it| it.serves).filter(|&it| it != Version::ZERO);
+        serves.is_none_or(|it| port.proxy().is_some_and(|own| own.version == it))
+    })
 }
 
 /// The pools that a listener may send to.
@@ -122,7 +132,14 @@ fn reconcile(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let new = Proxy { version: same.map_or(edit.version(), |it| it.version), ..new };
     for id in ports {
         let mut port: Port = edit.copy(id)?;
-        port.detail_mut().proxy = Some(new.clone().into());
+        let is_closed = placement::is_closed(&balancer, id, edit.cloud.now());
+        let proxy = port.detail_mut().proxy.get_or_insert_default();
+        if !is_closed {
+            new.clone_into(proxy);
+        } else if !proxy.frontends.is_empty() {
+            let (frontends, backends) = Default::default();
+            **proxy = Proxy { version: edit.version(), frontends, backends, ..new.clone() };
+        }
         edit.put(id, port);
     }
     Ok(())

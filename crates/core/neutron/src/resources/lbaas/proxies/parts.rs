@@ -10,22 +10,22 @@ use std::{
 
 use meshgate_model::{self as model, Direction, Ethertype, Id, Object, Remote, proxy::CHECK_PORT};
 
-use super::ports_of;
+use super::{are_current, ports_of};
 use crate::{
     Edit, Tenant,
     http::Result,
-    resources::lbaas::TCP,
+    resources::lbaas::{TCP, listeners::MAX_TIMEOUT_MS},
     state::{
         Key, Port,
-        lbaas::{Balancer, Listener, Piece, ProxyPart, Purpose},
+        lbaas::{Balancer, Listener, Member, MemberPool, Piece, ProxyPart, Purpose},
     },
 };
 
 /// The ports of a VIP that ways have. They are taken in turn, so that no proxy reaches another member by an old config.
 const WAY_PORTS: RangeInclusive<u16> = 33_000..=65_000;
 
-/// For so long a way outlasts its last use, while the requests that a member has already end.
-pub const LINGER_S: u64 = 30;
+/// For so long a way outlasts its last request. An idle connection may bring one by the old config until its timeout.
+const LINGER_S: u64 = 30;
 
 /// One balancer's, while they are brought up to date.
 pub struct Parts {
@@ -37,6 +37,7 @@ pub struct Parts {
     ways: BTreeMap<(Id, SocketAddr), u16>,
     wanted: BTreeSet<(Id, SocketAddr)>,
     last_port: u16,
+    linger_s: u64,
 }
 
 impl Parts {
@@ -49,10 +50,14 @@ impl Parts {
             }
             _ => None,
         });
-        // A way makes room for a listener of the tenant's.
-        let ways = ways.filter(|it| !is_listened_at(tenant, id, it.1)).collect();
+        let ways = ways.collect();
+        let served =
+            ports_of(tenant, id).filter_map(|it| it.1.object.proxy()).flat_map(|it| &it.frontends);
+        let timeouts = served
+            .map(|it| Some(it.timeouts.client_data).filter(|&ms| ms > 0).unwrap_or(MAX_TIMEOUT_MS));
+        let linger_s = LINGER_S + u64::from(timeouts.max().unwrap_or_default().div_ceil(1_000));
         let (last_port, balancer) = (balancer.last_way_port, balancer.object.clone());
-        Self { id, balancer, old, ways, wanted: BTreeSet::new(), last_port }
+        Self { id, balancer, old, ways, wanted: BTreeSet::new(), last_port, linger_s }
     }
 
     /// Where proxies call this socket of a port. `None` while every port of the VIP is taken.
@@ -160,12 +165,14 @@ impl Parts {
             ..Default::default()
         };
         self.put(edit, (front, Piece::Monitor), Object::Monitor(monitor));
+        let draining = edit.copy::<Balancer>(self.id)?.draining;
         for &(port, address) in proxies {
             let member = model::Member {
                 pool,
                 address,
                 protocol_port: listener.object.protocol_port,
                 port: Some(port),
+                weight: draining.iter().all(|it| it.0 != port).into(),
                 monitor_port: Some(CHECK_PORT),
                 ..Default::default()
             };
@@ -185,10 +192,21 @@ impl Parts {
     ) {
         let (way, now) = (Purpose::Way(port, to), edit.cloud.now());
         let ended = || self.old.get(&(way, Piece::Listener)).and_then(|it| it.1.ends_at);
-        let ends_at =
-            (!self.wanted.contains(&(port, to))).then(|| ended().unwrap_or(now + LINGER_S));
+        // A member that is up keeps its connections, although no listener sends it new ones.
+        let is_up = |(_, Member { object: it, .. }): (Id, &Member)| {
+            it.up
+                && SocketAddr::new(it.address, it.protocol_port) == to
+                && edit
+                    .get(it.pool)
+                    .is_some_and(|it: &MemberPool| it.object.up && it.object.balancer == self.id)
+        };
+        let is_kept = self.wanted.contains(&(port, to)) || edit.naming(port).any(is_up);
+        let ends_at = (!is_kept).then(|| ended().unwrap_or(now + self.linger_s));
         let has_address = |it: &Port| it.object.fixed_ips.iter().any(|ip| ip.address == to.ip());
-        if ends_at.is_some_and(|at| at <= now || !edit.get(port).is_some_and(has_address)) {
+        if ends_at.is_some_and(|at| {
+            at <= now && are_current(edit, self.id, edit.cloud)
+                || !edit.get(port).is_some_and(has_address)
+        }) {
             return;
         }
         let pool = self.put_pool(edit, way);
@@ -209,6 +227,7 @@ impl Parts {
             pool: Some(pool),
             up: true,
             allowed,
+            is_for_proxies: true,
             ..Default::default()
         };
         self.put_until(edit, (way, Piece::Listener), Object::Listener(listener), ends_at);

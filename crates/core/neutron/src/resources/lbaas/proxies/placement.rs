@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use meshgate_model::{HostId, HostRef, Id, Version, proxy::Proxy};
 use serde_json::{Map, json};
 
-use super::{ports_of, reconcile};
+use super::{are_current, ports_of, reconcile};
 use crate::{
     Caller, Edit, Error, Request, Role, Site, Tenant,
     http::{Fields, Result},
@@ -23,6 +23,11 @@ use crate::{
 /// A balancer has one in each zone, within these bounds, as far as there are hosts.
 const FEWEST: usize = 2;
 const MOST: usize = 3;
+
+/// A draining proxy listens for this much longer, until every host and gateway sends clients elsewhere.
+const CLOSING_S: u64 = 3;
+/// It is removed after this. By default its idle connections have timed out by then.
+const DRAIN_S: u64 = 60;
 
 pub const NO_HOST: &str = "That needs a proxy, and no host takes those yet. Ask the operator to mark two or more with `meshgate proxies`";
 
@@ -94,8 +99,16 @@ fn next_host<'a>(
     hosts.iter().filter(is_open).min_by_key(rank)
 }
 
-/// The proxies to remove. That of a lost host goes once another can come, and that of an unmarked one once all others serve.
-fn outgoing(tenant: &Tenant, balancer: Id, hosts: &[ProxyHost], site: &dyn Site) -> Vec<Id> {
+/// What becomes of the proxies that may not stay.
+#[derive(Default)]
+struct Outgoing {
+    removed: Vec<Id>,
+    /// See [`Balancer::draining`].
+    draining: Vec<(Id, u64)>,
+}
+
+/// That of a lost host goes once another can come. That of an unmarked one is drained once all others serve.
+fn outgoing(tenant: &Tenant, balancer: Id, hosts: &[ProxyHost], site: &dyn Site) -> Outgoing {
     let kept = kept(tenant, balancer, hosts);
     let has_successor = next_host(tenant, balancer, hosts, 0).is_some();
     let serves = |&(id, host): &(Id, &ProxyHost)| {
@@ -104,12 +117,29 @@ fn outgoing(tenant: &Tenant, balancer: Id, hosts: &[ProxyHost], site: &dyn Site)
     };
     let is_lost = |port| host_of(port).is_none_or(|it| site.proxy_fitness(it) == Fitness::Lost);
     let has_survivor = ports_of(tenant, balancer).any(|it| !is_lost(it.1));
-    let may_go = |port| match is_lost(port) {
-        true => has_survivor || has_successor,
-        false => !has_successor && !kept.is_empty() && kept.iter().all(serves),
-    };
-    let others = ports_of(tenant, balancer).filter(|(id, _)| kept.iter().all(|it| it.0 != *id));
-    others.filter(|it| may_go(it.1)).map(|it| it.0).collect()
+    let draining = tenant.get(balancer).map_or(&[][..], |it: &Balancer| &it.draining);
+    let mut outgoing = Outgoing::default();
+    for (id, port) in ports_of(tenant, balancer).filter(|(id, _)| kept.iter().all(|it| it.0 != *id))
+    {
+        match draining.iter().find(|it| it.0 == id) {
+            _ if is_lost(port) => {
+                outgoing.removed.extend((has_survivor || has_successor).then_some(id))
+            }
+            _ if kept.is_empty() => {}
+            Some(&(_, since)) if site.now() >= since + DRAIN_S => outgoing.removed.push(id),
+            Some(&entry) => outgoing.draining.push(entry),
+            None if !has_successor && kept.iter().all(serves) => {
+                outgoing.draining.push((id, site.now()))
+            }
+            None => {}
+        }
+    }
+    outgoing
+}
+
+/// Whether a draining proxy should have stopped listening. It then closes each connection after its next answer.
+pub fn is_closed(balancer: &Balancer, port: Id, now: u64) -> bool {
+    balancer.draining.iter().any(|&(id, since)| id == port && now >= since + CLOSING_S)
 }
 
 /// The balancers that have something to [`tend`].
@@ -118,18 +148,30 @@ pub fn due(tenant: &Tenant, hosts: &[ProxyHost], site: &dyn Site) -> Vec<Id> {
     let proxies = ports.filter_map(|(_, id)| tenant.get::<Port>(id)?.object.proxy());
     let mut balancers = BTreeSet::from_iter(proxies.map(|it| it.balancer));
     balancers.retain(|&id| {
-        next_host(tenant, id, hosts, 0).is_some() || !outgoing(tenant, id, hosts, site).is_empty()
+        let Some(balancer) = tenant.get::<Balancer>(id) else { return false };
+        let Outgoing { removed, draining } = outgoing(tenant, id, hosts, site);
+        let must_close = |(id, port): (Id, &Port)| {
+            is_closed(balancer, id, site.now())
+                && port.object.proxy().is_some_and(|it| !it.frontends.is_empty())
+        };
+        next_host(tenant, id, hosts, 0).is_some()
+            || !removed.is_empty()
+            || draining != balancer.draining
+            || ports_of(tenant, id).any(must_close)
     });
     let ended =
         tenant.find::<ProxyPart>(Key::Lingering).filter(|it| it.1.ends_at <= Some(site.now()));
-    balancers.extend(ended.map(|it| it.1.balancer));
+    let ended = BTreeSet::from_iter(ended.map(|it| it.1.balancer));
+    balancers.extend(ended.into_iter().filter(|&it| are_current(tenant, it, site)));
     balancers.into_iter().collect()
 }
 
 /// Replaces a balancer's proxies that are on unfit hosts, adds those that it lacks, and removes the ways that have lingered.
 pub fn tend(edit: &mut Edit<'_>, balancer: Id) -> Result<()> {
-    let outgoing = outgoing(edit, balancer, &edit.cloud.proxy_hosts(edit), edit.cloud);
-    outgoing.into_iter().for_each(|it| edit.remove(it));
+    let Outgoing { removed, draining } =
+        outgoing(edit, balancer, &edit.cloud.proxy_hosts(edit), edit.cloud);
+    removed.into_iter().for_each(|it| edit.remove(it));
+    edit.put(balancer, Balancer { draining, ..edit.copy(balancer)? });
     add(edit, balancer)?;
     reconcile(edit, balancer)?;
     // A port that was refused has used up an id, which is not worth saving every second.
