@@ -57,6 +57,11 @@ The first change still ends connections. To keep them, a client's host would hav
 
 Making the inner address the public one needs a subnet around it, and gateways refuse clients from a tenant's own subnets. That would have shut out the neighbouring public address.
 
+## What the suite says
+
+Of the 632 tests, 537 passed with the versions that the API listed before, and 35 failed. Listing up to 2.27, which clients ask for before they use ALPN or HSTS, made that 531 and 61.
+The 26 further failures all want `SCTP` or `PROMETHEUS`. Those were never served, and the suite had skipped them or accepted their refusal. Each figure is one run.
+
 ## What a first user found
 
 Someone who wrote none of it tried it for twenty minutes.
