@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """An edit ends no request, and sends none to the wrong member."""
 
+import pathlib
 import time
 from collections import Counter
 
@@ -40,6 +41,24 @@ def idle() -> tuple[bool, str]:
         status = status_of(browser)
         site.check(f"after {what}", status == "200", f"{status} after {time.monotonic() - began:.0f} s")
     return site.verdict("idle connections get their answers")
+
+
+def kept() -> tuple[bool, str]:
+    """Connections are idle during an edit. Each then gets an answer, and the member is told the same as on a new connection."""
+    site = Site()
+    network, certificate = site.dual(1), site.barbican.certify("shop.example")
+    told = {f"X-Forwarded-{it}": "true" for it in ("For", "Proto", "Port")}
+    made = site.tree(network, stall.https(pool(site.member(network, "h0", "one")), certificate, insert_headers=told))
+    trust, listener = webs.trusting(certificate), f"listeners/{made['listeners'][0]['id']}"
+    optional = {"client_authentication": "OPTIONAL", "client_ca_tls_container_ref": site.barbican.put(pathlib.Path(certificate.pem).read_bytes())}
+    for edits in [[{"hsts_max_age": 1}], [{"hsts_max_age": it} for it in (2, 3, 4)]] + [[optional], [{"client_authentication": "NONE"}]] * (not CONTROL):
+        browsers = [webs.Browser("outside", it, trust, limit=60) for it in (made["public"], made["six"])]
+        before = [it.get(keep=True) for it in browsers]
+        for edit in edits:
+            site.edit(made, "PUT", listener, listener=edit)
+        after = [it.get() for it in browsers]
+        site.check(f"after {edits[-1]}"[:50], [it.body.replace("connection: close\r\n", "") for it in after] == [it.body for it in before], after)
+    return site.verdict("idle connections are served as new ones are")
 
 
 def high_port() -> tuple[bool, str]:
@@ -183,4 +202,4 @@ def many() -> tuple[bool, str]:
     return site.verdict("no edit fails a request")
 
 
-stall.play(idle, high_port, rerouted, stuck, around, wide, many)
+stall.play(idle, kept, high_port, rerouted, stuck, around, wide, many)

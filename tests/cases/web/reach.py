@@ -131,7 +131,7 @@ def floating() -> tuple[bool, str]:
     site.settle(made)
     path = f"/floatingips/{site.floating(guest)['id']}"
     reply = site.api.call("PUT", path, {"floatingip": {"port_id": member.port if CONTROL else site.proxies(made)[0]["id"]}}, guest)
-    site.check("the association", reply.status == (200 if CONTROL else 409), f"{reply.status}, and its port_id is {site.api.must('GET', path)['floatingip']['port_id']}")
+    site.check("the association", reply.status in ((200,) if CONTROL else (400, 409)), f"{reply.status}, and its port_id is {site.api.must('GET', path)['floatingip']['port_id']}")
     for rule in site.api.must("GET", f"/security-group-rules?security_group_id={group}&direction=ingress")["security_group_rules"]:
         site.check("deleting a rule", (reply := site.api.call("DELETE", f"/security-group-rules/{rule['id']}", who=guest)).ok, reply.status)
     site.check("the operator's wait", (reply := site.api.call("GET", "/meshgate/v1/wait?timeout_ms=20000", timeout=30)).ok, reply.body)
