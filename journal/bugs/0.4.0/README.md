@@ -22,3 +22,4 @@
 - [Two races in tests](two-races-in-tests.md)
 - [A held answer arrives after its rule has gone](a-held-answer-and-a-later-rule.md)
 - [Floods and ordinary traffic, tried from outside](floods-and-ordinary-traffic-from-outside.md)
+- [Web load balancers, tried from the outside](web-balancers-from-outside.md)
