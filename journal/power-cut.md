@@ -56,7 +56,7 @@ Waiting for every gateway would fail just when it is needed, since the dead rack
 **A member that has kept its power** would still vote if C returned, so it cannot pin anything. If relays go on asking for 3 s, it stops its etcd and waits like the others.
 That costs the proof of its disk: should the other then die and C return, it waits where it would have served.
 
-**What is left** takes three faults at once: an old member's disk, a lagging other member, and no sign on any agent's disk that is heard.
+**What no design can see** takes three faults at once: an old member's disk, a lagging other member, and no sign on any agent's disk that is heard.
 The two histories above show that no design closes it, short of staying dark. The model has it as a test.
 
 ## With every member back
@@ -93,4 +93,8 @@ A member waits 1 s before it offers a copy. It reads the copy in ranges, since a
 
 - The supervisor offers the copy on etcd's own port, since firewalls already let relays through there. At first it refused etcd's clients with a TLS alert. Relays and API servers take that for wrong credentials, so one that started late ended at once.
   An existing test of the store caught it. The port now just closes such a connection.
+- Somebody who had written none of this found two leaks. One relay's objection did not stop the others, so the members now refuse the copy to all.
+  And a deposed leader's unconfirmed writes took its revision past the witnesses', although it lacked a confirmed deletion. The model had excused that, since it too compares only lengths.
+  Relays now compare each tenant's version as well. **That leaves the case in which both sets of writes are the same tenant's.** It takes an old disk and a deposed leader, but no fault of any agent.
+  To close it, a witness must name the Raft term of its revision, or a hash of the history up to it.
 - At first a gateway with an empty disk did not count as heard. A cloud whose gateways keep no config would have stayed dark, waiting for evidence that does not exist.

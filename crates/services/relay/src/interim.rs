@@ -1,11 +1,12 @@
 //! Where the relay's copy comes from: the store's feed, or the interim copy of members that wait after a power cut.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshgate_model::{Revision, Snapshot};
-use meshgate_store::{Feed, Interim, Store};
+use meshgate_model::{Revision, Snapshot, TenantId, Version};
+use meshgate_store::{Feed, Interim, Offer, Store};
 use meshgate_sync::fanout::{Objection, Witnesses};
 use meshgate_telemetry::prometheus_client::metrics::gauge::Gauge;
 use parking_lot::Mutex;
@@ -15,6 +16,8 @@ use tokio::time::sleep;
 use crate::loading::{self, Loaded};
 
 const ASK_PAUSE: Duration = Duration::from_millis(200);
+/// The versions of further tenants are not compared.
+const MAX_TENANTS: usize = 1 << 20;
 
 /// What the fan-out is given.
 pub(crate) enum Item {
@@ -32,6 +35,9 @@ pub(crate) enum Item {
 pub(crate) struct Hearing {
     started: Instant,
     witnesses: Mutex<Witnesses>,
+    /// Each tenant's highest version in any hello, and whose that was. A deposed leader's log can reach a witness's
+    /// revision by other writes than the witness has.
+    versions: Mutex<HashMap<TenantId, (Version, String)>>,
     /// The store is silent, and an agent may be waiting for it.
     pub is_wanted: AtomicBool,
     /// Why the copy on offer is not served.
@@ -42,14 +48,31 @@ pub(crate) struct Hearing {
 
 impl Default for Hearing {
     fn default() -> Self {
-        let (witnesses, is_wanted, objection, is_behind) = Default::default();
-        Self { started: Instant::now(), witnesses, is_wanted, objection, is_behind }
+        let (witnesses, versions, is_wanted, objection, is_behind) = Default::default();
+        Self { started: Instant::now(), witnesses, versions, is_wanted, objection, is_behind }
     }
 }
 
 impl Hearing {
     pub fn hear(&self, name: &str, holds: Revision) {
         self.witnesses.lock().hear(name, holds, self.started.elapsed());
+    }
+
+    pub fn hear_versions(&self, name: &str, held: &[(TenantId, Version)]) {
+        let mut versions = self.versions.lock();
+        for &(tenant, version) in held {
+            let is_kept = versions.len() < MAX_TENANTS || versions.contains_key(&tenant);
+            if is_kept && versions.get(&tenant).is_none_or(|it| it.0 < version) {
+                versions.insert(tenant, (version, name.to_owned()));
+            }
+        }
+    }
+
+    /// An agent that holds a later version of some tenant than the offer has.
+    fn ahead_of(&self, offer: &Offer) -> Option<String> {
+        let versions = self.versions.lock();
+        let later = |&(id, own): &(u64, u64)| versions.get(&TenantId(id)).filter(|it| it.0.0 > own);
+        offer.versions.iter().find_map(later).map(|(_, name)| name.clone())
     }
 
     fn object(&self, objection: Option<Objection>) {
@@ -119,9 +142,14 @@ async fn await_interim(
         let witnessed = hearing.witnesses.lock().highest().max(held);
         let Some((member, offer)) = interim.look(witnessed).await else { continue };
         let (revision, now) = (offer.revision, hearing.started.elapsed());
-        let objection = match revision < held {
-            true => Some(Objection::Ahead("this relay".into())),
-            false => hearing.witnesses.lock().judge(revision, &offer.gateways, now).err(),
+        let objection = match hearing.ahead_of(&offer) {
+            Some(name) => {
+                // So that the members hear of it too.
+                hearing.hear(&name, Revision(revision.0 + 1));
+                Some(Objection::Ahead(name))
+            }
+            None if revision < held => Some(Objection::Ahead("this relay".into())),
+            None => hearing.witnesses.lock().judge(revision, &offer.gateways, now).err(),
         };
         hearing.object(objection.clone());
         let asked_at = Instant::now();

@@ -22,14 +22,15 @@ pub(crate) async fn send(
 pub(crate) async fn receive<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> anyhow::Result<T> {
-    receive_first(&mut BufReader::new(stream)).await
+    receive_first(&mut BufReader::new(stream), MAX_LINE_BYTES).await
 }
 
 /// Leaves whatever follows the line in `stream`.
 pub(crate) async fn receive_first<T: DeserializeOwned>(
     stream: &mut (impl AsyncBufRead + Unpin),
+    max_bytes: u64,
 ) -> anyhow::Result<T> {
     let mut line = String::new();
-    stream.take(MAX_LINE_BYTES).read_line(&mut line).await?;
+    stream.take(max_bytes).read_line(&mut line).await?;
     Ok(serde_json::from_str(&line)?)
 }

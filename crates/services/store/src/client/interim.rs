@@ -22,6 +22,8 @@ pub(crate) const PROTOCOL: &[u8] = b"meshgate-interim/1";
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 /// For a handshake, and for an answer that needs no new copy.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Room for millions of tenants.
+const MAX_OFFER_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Question {
@@ -50,6 +52,8 @@ pub struct Offer {
     pub revision: Revision,
     /// The names of those that are enrolled.
     pub gateways: Vec<String>,
+    /// The number of each tenant, and that of its version.
+    pub versions: Vec<(u64, u64)>,
     pub(crate) bytes: usize,
 }
 
@@ -109,7 +113,8 @@ impl Interim {
         ensure!(stream.get_ref().1.alpn_protocol() == Some(PROTOCOL), "it is no supervisor");
         send(&mut stream, &Question { prefix: self.prefix.clone(), wish, witnessed }).await?;
         let mut stream = BufReader::new(stream);
-        let answer: Answer = receive_first(&mut stream).await.context("no answer")?;
+        let answer: Answer =
+            receive_first(&mut stream, MAX_OFFER_BYTES).await.context("no answer")?;
         Ok((answer.map_err(anyhow::Error::msg)?, stream))
     }
 }

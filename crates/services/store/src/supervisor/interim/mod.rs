@@ -28,6 +28,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use self::reading::Reading;
 pub(super) use self::reading::remove_leftovers;
 use super::decision::{Pin, Stage, interim_end, lacks_only_waiters, majority};
+use super::give_up::LACKS_WRITES;
 use super::peers::{Ask, gather};
 use super::state::Supervisor;
 use crate::client::interim::{Answer, COPY_TIMEOUT, PROTOCOL, Question, Wish};
@@ -126,23 +127,31 @@ async fn answer_all(supervisor: &Supervisor, mut asked: mpsc::Receiver<Asked>) -
             let must_pin = alike.iter().any(|(question, _)| question.wish != Wish::Look);
             let answer = answer(supervisor, prefix, must_pin, &mut kept).await;
             let witnessed = alike.iter().map(|(question, _)| question.witnessed).max();
-            if answer.as_ref().is_ok_and(|it| witnessed > Some(it.offer.revision)) {
+            if answer.as_ref().is_ok_and(|(it, _)| witnessed > Some(it.offer.revision)) {
                 supervisor.lacks_writes.store(true, Ordering::Relaxed);
             }
-            for (_, reply) in alike {
-                _ = reply.send(answer.as_ref().map(Arc::clone).map_err(|it| format!("{it:#}")));
+            for (question, reply) in alike {
+                _ = reply.send(match &answer {
+                    Ok((_, true)) if question.wish != Wish::Look => Err(LACKS_WRITES.into()),
+                    Ok((reading, _)) => Ok(reading.clone()),
+                    Err(error) => Err(format!("{error:#}")),
+                });
             }
         }
     }
 }
 
+/// With whether a member is known to lack writes. Nothing is pinned then.
 async fn answer(
     supervisor: &Supervisor,
     prefix: String,
     must_pin: bool,
     kept: &mut Option<Kept>,
-) -> anyhow::Result<Arc<Reading>> {
-    let end = interim_end(supervisor.config.me, &gather(supervisor).await);
+) -> anyhow::Result<(Arc<Reading>, bool)> {
+    let reports = gather(supervisor).await;
+    // One relay's witness stops them all.
+    let lacks_writes = reports.iter().flatten().any(|it| it.lacks_writes);
+    let end = interim_end(supervisor.config.me, &reports);
     let end = end.context("its log is not a waiting majority's longest")?;
     let of = (end, prefix);
     let is_of_use =
@@ -160,10 +169,10 @@ async fn answer(
         }
     };
     let reading = kept.reading.clone().map_err(anyhow::Error::msg)?;
-    if must_pin {
+    if must_pin && !lacks_writes {
         pin_on_majority(supervisor, end).await?;
     }
-    Ok(reading)
+    Ok((reading, lacks_writes))
 }
 
 /// Success also shows that a majority was not voting, at some moment after the question came.
