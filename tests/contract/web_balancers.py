@@ -33,8 +33,7 @@ class Visitor:
             if self.took(began, page, 200):
                 is_right = page.body.startswith(f"served by {self.shop.name}\n") and f"x-forwarded-for: {self.source}\r" in page.body.lower()
                 self.wrong += [page.body] * (not is_right)
-            # An open connection may get one more answer by the config that it began with.
-            if not self.keeps and self.took(began, moved := self.browser.get("/edition"), 302):
+            if self.took(began, moved := self.browser.get("/edition", self.keeps), 302):
                 self.stale += [f"{moved.location} after {edition}"] * (int(moved.location.rsplit("/", 1)[1]) < edition)
             time.sleep(0.05)
 
