@@ -20,13 +20,14 @@ impl Draft<'_> {
     pub(super) fn hand_over(&mut self, frontend: &Frontend) {
         let id = frontend.listener.0;
         self.line("  tcp-request content set-var(sess.sni) ssl_fc_sni");
+        // Whoever comes this way has shown no certificate.
+        if frontend.is_http && frontend.tls.as_ref().is_none_or(|it| !it.requires_certificate) {
+            self.line(format_args!("  bind abns@l{id} accept-proxy"));
+            self.line("  tcp-request content set-var(sess.sni) fc_pp_authority");
+        }
         if hands_over(frontend) {
-            self.line(format_args!(
-                "  bind abns@l{id} accept-proxy
-  tcp-request content set-var(sess.sni) fc_pp_authority
-  http-request allow if {{ stopping }}
-  use_backend l{id}-next if {{ stopping }}"
-            ));
+            self.line("  http-request allow if { stopping }");
+            self.line(format_args!("  use_backend l{id}-next if {{ stopping }}"));
         } else if frontend.is_http {
             let idle = timeout(frontend.timeouts.client_data).min(IDLE_MS_WITHOUT_HANDOVER);
             self.line(format_args!("  timeout http-keep-alive {idle}"));

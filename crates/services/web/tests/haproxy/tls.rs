@@ -143,3 +143,24 @@ fn a_pool_speaks_tls_to_members_and_checks_them() {
     rig.report("a failed check", |it| it.failing == [Id(11)]);
     member.kill().and_then(|()| member.wait()).unwrap();
 }
+
+#[test]
+fn an_idle_connection_is_served_once_certificates_are_optional_and_refused_once_they_are_required()
+{
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    rig.serve();
+    let mut idle = [(); 2].map(|()| Client::new());
+    idle.iter_mut().for_each(|it| assert_eq!(source_of(&it.get("/", "")), 11));
+    let authorities = Some(secret(&rig, "ca.pem", Content::Authorities));
+    let tls = Tls { authorities, ..tls(&rig, &["a.example"]) };
+    let has_certificate = rule(Subject::HasCertificate, "", Comparison::EqualTo, "True");
+    rig.frontend().policies = vec![policy(has_certificate, Action::Pool(Id(2)))];
+    for (client, (requires_certificate, wanted)) in idle.iter_mut().zip([(false, 11), (true, 503)])
+    {
+        rig.frontend().tls =
+            Some(Termination { tls: tls.clone(), requires_certificate, hsts: None });
+        rig.serve();
+        assert_eq!(source_of(&client.get("/", "")), wanted);
+    }
+}
