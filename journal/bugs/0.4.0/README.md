@@ -23,3 +23,4 @@
 - [A held answer arrives after its rule has gone](a-held-answer-and-a-later-rule.md)
 - [Floods and ordinary traffic, tried from outside](floods-and-ordinary-traffic-from-outside.md)
 - [Web load balancers, tried from the outside](web-balancers-from-outside.md)
+- [Power cuts and resets, tried from the outside](power-cuts-and-resets-from-outside.md)
