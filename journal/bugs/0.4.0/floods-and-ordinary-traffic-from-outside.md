@@ -2,7 +2,9 @@
 
 Somebody who wrote none of it tried 0ae8c5fd with Linux guests, in the cases' sandbox. Each figure is from one run, on three cores of a busy machine.
 
-## Open
+## Found
+
+The second is fixed: the director must be of the server's project. The simulator then found that a route's former next hop could go on answering (seed 10000009500027), so direct return now needs a director that has the address itself. The other two are open.
 
 1. **Direct server return drops UDP answers to an IPv6 client on the outside, if the server has port security.** The server has an address pair for the virtual IP, and its host counts `flow_cut`.
    TCP works there, and so does UDP for a server without port security, for clients inside, and by a floating IP. It failed on 777e8ba8 too.

@@ -22,8 +22,11 @@ use crate::{
 #[cold]
 pub fn is_answer_from(view: &View, flow: &Flow, source: Id) -> bool {
     let called = flow.original.destination;
+    // A route's last next hop would otherwise go on answering.
+    let has_address = |it: PortEntry| view.holder(it.network(), called) == Some(it.id());
     flow.opener == Side::Vm
         && flow.nat.is_none()
+        && view.tenant.ports.get(flow.peer).is_some_and(has_address)
         && may_answer_for(view, (source, flow.peer), called)
         && route::leads_to(view, called, flow.peer)
 }
@@ -34,7 +37,9 @@ pub fn is_answer_from(view: &View, flow: &Flow, source: Id) -> bool {
 pub fn is_answer_to(view: &View, packet: &Packet, flow: &Flow, destination: Destination) -> bool {
     let caller = flow.original.source;
     let has_passed_on = |it: PortEntry| {
-        view.tenant.may_have(it, caller) && view.holder(it.network(), caller) != Some(it.id())
+        it.project() == view.project()
+            && view.tenant.may_have(it, caller)
+            && view.holder(it.network(), caller) != Some(it.id())
     };
     let is_for_caller = || match destination {
         Destination::Port(port) => view.holder(port.network(), caller) == Some(port.id()),

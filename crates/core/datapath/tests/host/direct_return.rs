@@ -90,3 +90,15 @@ fn no_port_of_another_project_answers_and_none_opens_a_flow_by_the_director() {
     let unasked = Packet::new("10.0.0.100:53".parse().unwrap(), SERVER.parse().unwrap(), Kind::Udp);
     assert_eq!(world.send(server, &unasked), None);
 }
+
+#[test]
+fn only_a_routes_own_next_hop_answers_for_the_addresses_behind_it() {
+    let (mut world, [hop, other]) = network([1, 2]);
+    [hop, other].into_iter().for_each(|it| unsecure(&mut world, it));
+    let client = world.vm(0, "10.0.1.5");
+    world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.5"));
+    let syn = world.packet(client, "10.9.0.1:80", Kind::tcp("S", 99, 0));
+    let answer = world.send(client, &syn).unwrap().1.reply(Kind::tcp("SA", 499, 100));
+    assert_eq!(world.send(other, &answer), None);
+    assert!(world.send(hop, &answer).is_some());
+}

@@ -137,3 +137,24 @@ fn a_private_subnet_with_a_public_prefix_does_not_reach_the_outside() {
         }
     }
 }
+
+#[test]
+fn only_a_director_of_its_own_project_opens_a_servers_way_to_the_outside() {
+    let (mut world, [server, _]) = two_routers();
+    let (own, far) = (address(1, 5), "2001:db9::1".parse().unwrap());
+    let segment = |macs, ends, [from, to]: [u8; 2], (acknowledged, flags)| {
+        let header =
+            [0, from, 0, to, 0, 0, 0, 99, 0, 0, 0, acknowledged, 0x50, flags, 9, 9, 0, 0, 0, 0];
+        ip_frame(macs, ends, protocol::TCP, &[&header])
+    };
+    for (port, project, is_sent) in [(20, BLUE, true), (21, RED, false)] {
+        let director = world.open_vm_of(project, 3, &format!("10.0.0.{port}"));
+        let [by, at] = [director, server].map(|it| world.mac(it));
+        assert_eq!(
+            world.emit(director, &segment((by, at), (far, own), [port, 80], (0, 2))),
+            [server]
+        );
+        world.emit(server, &segment((at, router_mac(1)), (own, far), [80, port], (100, 18)));
+        assert_eq!(world.arrived.iter().any(|it| it.0 == Party::Outside), is_sent);
+    }
+}

@@ -30,6 +30,7 @@ const COUNTERS: &[Counter] = &[
     Counter::BehindHintsSent,
     Counter::RecordRenewalsSent,
     Counter::RecordCopiesSent,
+    Counter::ResetsSent,
     Counter::GatewayProbesSent,
     Counter::RangeRequestsSent,
     Counter::HealthChecks,

@@ -31,7 +31,12 @@ pub fn icmpv6_frame((mac, source): (Mac, Ipv6Addr), message: &[&[u8]]) -> Vec<u8
     ip_frame((mac, to), (source.into(), destination.into()), protocol::ICMPV6, message)
 }
 
-fn ip_frame(macs: (Mac, Mac), ends: (IpAddr, IpAddr), protocol: u8, parts: &[&[u8]]) -> Vec<u8> {
+pub fn ip_frame(
+    macs: (Mac, Mac),
+    ends: (IpAddr, IpAddr),
+    protocol: u8,
+    parts: &[&[u8]],
+) -> Vec<u8> {
     let mut packet = Vec::new();
     IpHeader { source: ends.0, destination: ends.1, protocol, ttl: 255 }.write(&mut packet, parts);
     ethernet_frame(macs.0, macs.1, &packet)
