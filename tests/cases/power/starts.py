@@ -227,7 +227,9 @@ def pinned_tail() -> Verdict:
     """The interim copy ends in writes that never committed. After a second cut, the member that has them is the dead one. No disk is old."""
     site = Site()
     site.delete_rule()
-    strand_writes(site, 0 if CONTROL else 1)
+    site.cloud.cut(site.others[0], site.others)  # so that they elect nobody
+    strand_writes(site, 0 if CONTROL else 4)
+    time.sleep(1)
     site.cut_power()
     site.switch_on(but=[site.others[1]])
     talk, leaks = site.watch(30)
