@@ -1,7 +1,7 @@
 # Web load balancers, tried from the outside
 
 - **Found by** a tester who wrote none of the feature, before its release. The cases are `WO1` to `WO12` in [tests/cases/web](../../../tests/cases/web/cases.txt), on real processes with HAProxy and Linux guests.
-- **Method:** the manual gave the promises, and the code gave hints where to look. Each case below was seen to fail. Those that are mended were played again on the mended programs, and so were all that had held.
+- **Method:** the manual gave the promises, and the code gave hints where to look. Each case below was seen to fail. All but WO4d were played again on mended programs, and so were the cases that had held.
 
 ## What did not hold
 
@@ -13,7 +13,7 @@
 | WO4a | A connection was idle for 35 s after its members were replaced. Its next request hung for 20 s, and got no answer. | mended |
 | WO4b | 30 s after a policy was deleted, a long request and a WebSocket to its pool were cut. | mended |
 | WO4c | A load balancer in `ERROR` answered 503 once its members had been replaced for 30 s. | mended |
-| WO4d | The mending of WO4a brought this one. After `client_authentication` is set to `OPTIONAL`, each idle connection's next request gets 503. | open |
+| WO4d | The mending of WO4a brought this one. After `client_authentication` is set to `OPTIONAL`, each idle connection's next request got 503. | mended, by the supervisor's own test. The case has not been played since. `MANDATORY` still answers such a request with 503 |
 | WO5 | `meshgate proxies 0` ended four of eight running requests, and others hung for 15 to 20 s. | mended. An admin's failover still does that, as the manual says |
 | WO6 | A header or a cookie that was sent twice, once padded until the search gave up, got round a `REJECT` policy. | mended |
 | WO7 | Three regular expressions were accepted, which HAProxy then refused. | mended |
