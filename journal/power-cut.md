@@ -95,6 +95,7 @@ A member waits 1 s before it offers a copy. It reads the copy in ranges, since a
   An existing test of the store caught it. The port now just closes such a connection.
 - Somebody who had written none of this found two leaks. One relay's objection did not stop the others, so the members now refuse the copy to all.
   And a deposed leader's unconfirmed writes took its revision past the witnesses', although it lacked a confirmed deletion. The model had excused that, since it too compares only lengths.
-  Relays now compare each tenant's version as well. **That leaves the case in which both sets of writes are the same tenant's.** It takes an old disk and a deposed leader, but no fault of any agent.
-  To close it, a witness must name the Raft term of its revision, or a hash of the history up to it.
+  A first fix compared each tenant's version as well (390f27f8). That left the case in which both sets of writes were the same tenant's: a deleted rule came back, and `give-up` lost the deletion.
+  Refusing a tail that only one member has would have been simpler, but a lagging member makes that the usual case. So each batch with a change now names the term of Raft that the store had applied, and agents keep that on disk.
+  An applied term is on a majority of logs, so an intact majority's most advanced log never ends in an earlier one. The comparison of versions is deleted. The model still compares only lengths.
 - At first a gateway with an empty disk did not count as heard. A cloud whose gateways keep no config would have stayed dark, waiting for evidence that does not exist.

@@ -55,7 +55,7 @@ fn a_stream_that_stands_by_again_is_not_served_until_its_next_hello() {
         await_message(&mut stream, |it| it == ToAgent::StandsBy);
         // Longer than between two heartbeats.
         std::thread::sleep(2 * meshgate_sync::timing::HEARTBEAT);
-        say(&mut stream, &FromAgent::RollCall { holds: None });
+        say(&mut stream, &FromAgent::RollCall { holds: None, raft_term: None });
         await_message(&mut stream, |it| {
             assert!(matches!(it, ToAgent::Present { .. }), "{it:?}");
             true

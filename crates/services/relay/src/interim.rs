@@ -1,11 +1,10 @@
 //! Where the relay's copy comes from: the store's feed, or the interim copy of members that wait after a power cut.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use meshgate_model::{Revision, Snapshot, TenantId, Version};
+use meshgate_model::{Epoch, Revision, Snapshot};
 use meshgate_store::{Feed, Interim, Offer, Store};
 use meshgate_sync::fanout::{Objection, Witnesses};
 use meshgate_telemetry::prometheus_client::metrics::gauge::Gauge;
@@ -16,18 +15,14 @@ use tokio::time::sleep;
 use crate::loading::{self, Loaded};
 
 const ASK_PAUSE: Duration = Duration::from_millis(200);
-/// The versions of further tenants are not compared.
-const MAX_TENANTS: usize = 1 << 20;
 
 /// What the fan-out is given.
 pub(crate) enum Item {
-    Feed(Feed<Loaded>),
+    /// With [`Store::raft_term`].
+    Feed(Feed<Loaded>, u64),
     /// A majority has stood still at the relay's revision, at some moment after `asked_at`. The copy comes
     /// along if the relay lacks it.
-    Interim {
-        copy: Option<Loaded>,
-        asked_at: Instant,
-    },
+    Interim { copy: Option<Loaded>, asked_at: Instant },
 }
 
 /// What the fan-out's thread shares with the [`Source`].
@@ -35,9 +30,9 @@ pub(crate) enum Item {
 pub(crate) struct Hearing {
     started: Instant,
     witnesses: Mutex<Witnesses>,
-    /// Each tenant's highest version in any hello, and whose that was. A deposed leader's log can reach a witness's
-    /// revision by other writes than the witness has.
-    versions: Mutex<HashMap<TenantId, (Version, String)>>,
+    /// The latest term of Raft that an agent has had a change from, and that agent. A deposed leader's log can reach
+    /// a witness's revision by other writes than the witness has, but not its term.
+    latest_term: Mutex<Option<(Epoch, u64, String)>>,
     /// The store is silent, and an agent may be waiting for it.
     pub is_wanted: AtomicBool,
     /// Why the copy on offer is not served.
@@ -48,31 +43,24 @@ pub(crate) struct Hearing {
 
 impl Default for Hearing {
     fn default() -> Self {
-        let (witnesses, versions, is_wanted, objection, is_behind) = Default::default();
-        Self { started: Instant::now(), witnesses, versions, is_wanted, objection, is_behind }
+        let (witnesses, latest_term, is_wanted, objection, is_behind) = Default::default();
+        Self { started: Instant::now(), witnesses, latest_term, is_wanted, objection, is_behind }
     }
 }
 
 impl Hearing {
-    pub fn hear(&self, name: &str, holds: Revision) {
+    pub fn hear(&self, name: &str, holds: Revision, raft_term: u64) {
+        let mut latest = self.latest_term.lock();
+        if latest.as_ref().is_none_or(|it| (it.0, it.1) < (holds.epoch(), raft_term)) {
+            *latest = Some((holds.epoch(), raft_term, name.to_owned()));
+        }
         self.witnesses.lock().hear(name, holds, self.started.elapsed());
     }
 
-    pub fn hear_versions(&self, name: &str, held: &[(TenantId, Version)]) {
-        let mut versions = self.versions.lock();
-        for &(tenant, version) in held {
-            let is_kept = versions.len() < MAX_TENANTS || versions.contains_key(&tenant);
-            if is_kept && versions.get(&tenant).is_none_or(|it| it.0 < version) {
-                versions.insert(tenant, (version, name.to_owned()));
-            }
-        }
-    }
-
-    /// An agent that holds a later version of some tenant than the offer has.
+    /// An agent that has had a change from a leader of which the offer's log knows nothing.
     fn ahead_of(&self, offer: &Offer) -> Option<String> {
-        let versions = self.versions.lock();
-        let later = |&(id, own): &(u64, u64)| versions.get(&TenantId(id)).filter(|it| it.0.0 > own);
-        offer.versions.iter().find_map(later).map(|(_, name)| name.clone())
+        let latest = self.latest_term.lock().clone()?;
+        ((latest.0, latest.1) > (offer.revision.epoch(), offer.raft_term)).then_some(latest.2)
     }
 
     fn object(&self, objection: Option<Objection>) {
@@ -110,7 +98,8 @@ impl Source {
                     Feed::Commits(commits) => self.revision = commits.last()?.revision,
                     Feed::Fresh { .. } => self.hearing.object(None),
                 }
-                loading::prepare(item).await.ok().map(Item::Feed)
+                let raft_term = self.store.raft_term();
+                loading::prepare(item).await.ok().map(|it| Item::Feed(it, raft_term))
             }
             (snapshot, asked_at) = interim => {
                 let Some(snapshot) = snapshot else {
@@ -145,7 +134,7 @@ async fn await_interim(
         let objection = match hearing.ahead_of(&offer) {
             Some(name) => {
                 // So that the members hear of it too.
-                hearing.hear(&name, Revision(revision.0 + 1));
+                hearing.hear(&name, Revision(revision.0 + 1), 0);
                 Some(Objection::Ahead(name))
             }
             None if revision < held => Some(Objection::Ahead("this relay".into())),

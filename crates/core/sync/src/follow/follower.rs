@@ -1,5 +1,6 @@
 //! Keeps a host's versions in order, whatever a relay sends.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{
@@ -30,6 +31,7 @@ pub enum Rejected {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Follower {
     revision: Revision,
+    raft_term: u64,
     held: BTreeMap<TenantId, Version>,
     /// See [`Resume::outdated`].
     pub(super) outdated: BTreeSet<TenantId>,
@@ -117,6 +119,11 @@ impl Follower {
         self.revision
     }
 
+    /// See [`Resume::raft_term`].
+    pub fn raft_term(&self) -> u64 {
+        if self.floor().epoch() == self.revision.epoch() { self.raft_term } else { 0 }
+    }
+
     /// Each tenant held, with its version.
     pub fn held(&self) -> &BTreeMap<TenantId, Version> {
         &self.held
@@ -164,6 +171,7 @@ impl Follower {
             mark,
             receipts,
             takes_parts: true,
+            raft_term: self.raft_term(),
             waits_after_boot: true,
             outdated: self.outdated.iter().copied().collect(),
         };
@@ -192,6 +200,11 @@ impl Follower {
     /// Notes a batch that passed [`check`](Self::check).
     pub fn advance(&mut self, batch: &Batch) {
         debug_assert_eq!(self.check(batch), Ok(()));
+        match batch.revision.epoch().cmp(&self.revision.epoch()) {
+            Ordering::Less => {}
+            Ordering::Equal => self.raft_term = self.raft_term.max(batch.raft_term),
+            Ordering::Greater => self.raft_term = batch.raft_term,
+        }
         self.revision = self.revision.max(batch.revision);
         self.is_confirmed |= batch.current;
         self.was_current |= batch.current;
@@ -256,6 +269,17 @@ mod tests {
     use super::*;
 
     const TENANT: TenantId = TenantId(7);
+
+    #[test]
+    fn a_hello_names_the_highest_term_of_its_epoch() {
+        let mut follower = Follower::default();
+        for (epoch, raft_term, expected) in [(0, 7, 7), (0, 0, 7), (1, 2, 2), (0, 9, 2)] {
+            let revision = Revision::new(meshgate_model::Epoch(epoch), 5);
+            follower.advance(&Batch { revision, raft_term, ..Batch::default() });
+            let FromAgent::Hello { resume, .. } = follower.hello() else { panic!() };
+            assert_eq!(resume.raft_term, expected);
+        }
+    }
 
     fn batch(revision: u64, kind: UpdateKind, version: u64, entries: &[u8]) -> Batch<'_> {
         let updates = vec![Update { tenant: TENANT, kind, version: Version(version), entries }];

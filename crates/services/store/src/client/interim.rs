@@ -22,8 +22,8 @@ pub(crate) const PROTOCOL: &[u8] = b"meshgate-interim/1";
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 /// For a handshake, and for an answer that needs no new copy.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Room for millions of tenants.
-const MAX_OFFER_BYTES: u64 = 256 << 20;
+/// Room for thousands of gateways.
+const MAX_OFFER_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Question {
@@ -50,10 +50,10 @@ pub(crate) type Answer = Result<Offer, String>;
 pub struct Offer {
     /// That of its last transaction.
     pub revision: Revision,
+    /// That of its log's last entry.
+    pub raft_term: u64,
     /// The names of those that are enrolled.
     pub gateways: Vec<String>,
-    /// The number of each tenant, and that of its version.
-    pub versions: Vec<(u64, u64)>,
     pub(crate) bytes: usize,
 }
 

@@ -87,9 +87,9 @@ pub(super) async fn read(
         drop(folder);
         let agents = in_service(&snapshot.tenants).into_iter().map(|it| it.host);
         let gateways = agents.filter(|it| it.role == HostRole::Gateway).map(|it| it.name).collect();
-        let versions = snapshot.tenants.iter().map(|it| (it.tenant.0, it.head.version.0)).collect();
         let encoded = encode_stored(&snapshot);
-        let offer = Offer { revision: snapshot.revision, gateways, versions, bytes: encoded.len() };
+        let (revision, raft_term) = (snapshot.revision, end.last.term);
+        let offer = Offer { revision, raft_term, gateways, bytes: encoded.len() };
         Reading { offer, encoded }
     };
     Ok(spawn_blocking(encode).await?)
