@@ -8,7 +8,7 @@ Most cases ran once, on a busy machine. A power cut here kills the processes and
 | case | what happened | state |
 |---|---|---|
 | PW1a, PW1b | A leader was cut off with writes that never committed, while the other two deleted a rule. After the cut one of those was dead, and the other's disk was old. The stranded writes raised the copy's revision to the agents', so no relay objected. Hosts with empty disks let in what the rule had, `give-up` was obeyed, and the dead member's return did not start the store. | Fixed: relays also compare each tenant's version. |
-| PW1c | The same, with a stranded write in the rule's own project. Two histories then have the same version, so intact agents take the copy too. Those with empty disks let in what the rule had. `give-up` loses the deletion without a sign. | Open. A number cannot tell two histories apart. Agents would have to keep something like the Raft term. |
+| PW1c | The same, with a stranded write in the rule's own project. Two histories then have the same version, so intact agents take the copy too. Those with empty disks let in what the rule had. `give-up` loses the deletion without a sign. | Fixed. Agents now keep [the term of Raft](../../power-cut.md#what-went-wrong) of their last change. The tester did not see that fix. |
 | PW2 | Only a host's disk showed that the copy was old. Its relay refused the copy, and told the members. The other two relays served it all the same, and the outside got in by the deleted rule. | Fixed: members that know this hand out no copy. |
 | PW3 | The copy ended in a leader's stranded writes, and was pinned. After a second cut that leader was the dead member. VMs stayed dark until it returned, although every disk was intact, and `/healthz` gave no reason. | Open. Nothing is lost or let in. |
 | PW4 | A host had reset 29 connections, and its metrics had no `resets_sent`. | Fixed: the counter was not in the list of those that a host reports. |
