@@ -177,7 +177,7 @@ Each needs more cores than one machine has, or real round trips between the cont
 3. What does a lost zone cost the others now?
 4. After a power cut, how soon do 90,000 VMs talk again, with all store members and with one dead?
 
-Two clusters had 110 and 126 machines: six of 8 cores for the coordinator, the store and the API servers, 24 of **3 cores** for relays, and 8 cores for the rest. The agents were the plain ones. Each row is one run, and no machine was left out.
+The first two clusters had 110 and 126 machines: six of 8 cores for the coordinator, the store and the API servers, 24 of **3 cores** for relays, and 8 cores for the rest. The agents were the plain ones. Each row is one run, and no machine was left out.
 Three cores were too few. The tunnel takes one, and in `corvale-churn` bare packets to the relays' machines took 51 to 115 ms at p99.
 
 | run | commit | connections a second | time to effect | the limit | violations | verdict |
@@ -219,3 +219,36 @@ The four broken connections came as the last terms did, while gateways dropped 8
 | one store member stays dead | when it returns | 9.8 | 19.4 | 23.3 | 30: met |
 
 Two stretches stand in the way. The store serves after about 5 s, and relays need 3 more to read it. Then hosts join for 10 s, in which each of the eight relays uses one full core. They made 110,000 handshakes in the run's three starts, and 48,000 would have done.
+
+### The full load and the churn, with room for the relays
+
+A third cluster ran 3223d004, with the plain agent. It had 14 machines of **6 cores** for the control plane, and 138 of 8. The six machines with the slowest bare packets were left out after the first run, and two more after the second.
+The runs of `corvale` had new seeds and `--switch 12000`.
+
+| run | machines | time to effect | the limit | ratio | first try | false moves | violations | verdict |
+|---|---|---|---|---|---|---|---|---|
+| [full 1](runs/0.5.0/full-1.md) | 152 | 50; 215 | 21; 80 | 2.4; 2.7 | 99.77% | 231 | 5 broken, 69 failed | **failed** |
+| [full 2](runs/0.5.0/full-2.md) | 146 | 48; 181 | 21; 73 | 2.2; 2.5 | 99.987% | 0 | 0 | passed |
+| [full 3](runs/0.5.0/full-3.md) | 144 | 50; 139 | 21; 57 | 2.3; 2.4 | 99.947% | 441 | 0 | passed |
+| [churn 5](runs/0.5.0/churn-5.md), without the switch | 144 | 79; 220 | 21; 36 | 3.8; 6.0 | 100% | 0 | 0 | passed |
+
+A connection took 656 to 661 µs of CPU. **The builds and the machines changed together,** so none of this is one change's gain. These machines lost 4% of their time to the hypervisor, where the earlier ones had lost 13%.
+
+**`corvale-churn` meets its targets in this one run, burst included.** The slowest of all timed changes took 341 ms, and the small tenants' 66. No write was refused, and all was as before a second after the burst.
+So the tail of churn 4 probably came from its relays' small machines, and that of `region` may too. `region` was not run again, for lack of budget.
+
+| typical change in full 2, ms | the store answers | half of its hosts | 90% | the last | in effect | the limit |
+|---|---|---|---|---|---|---|
+| a boot, whose one host is its own | 10 | | | 13 | 58 | 27 |
+| an edit on most hosts | 11 | 21 | 29 | **80** | 85 | 26 |
+
+There the hosts' machines spent 10% of their cores' time computing for Meshgate, 5% sending, 10% in the benchmark and 11% in the tunnel and other programs. 59% was idle.
+
+| target | now | in the way |
+|---|---|---|
+| three runs pass, at 99.99% first try | two of three, at 99.95 and 99.987% | **The failure is Meshgate's, since bare packets passed.** All its printed violations were of one very busy VM, whose move took 1.5 s. Its held packets overflowed, and FINs were never answered. That was not traced further. |
+| each kind within twice its limit | 1.3 to 3.0 at p50, and 1.4 to 5.4 at p99 | An edit still spends 60% of its time between 90% of the hosts and the last, on a machine that has lost half of its cores. The pause between probes adds 8 ms to a typical change, without which the ratio is 1.9. |
+| a p99 of 250 ms for each kind | met in the runs that passed, but for the slowest route of one, at 282 | |
+
+To reproduce that move, 40 VMs moved five times a second, while one opened 4,000 connections a second. Two pairs of runs on a busy machine gave a slowest move of 602 and 487 ms for 777e8ba8, and 725 and 624 for 3223d004.
+First tries fell from 96.6 and 97.4% to 94.1 and 95.5%. So **the new build may be worse at moving a busy VM.** One of its runs also lost 2,569 connections while the standing ones were being opened.

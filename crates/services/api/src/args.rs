@@ -47,6 +47,7 @@ pub struct Args {
     pub keystone_auth: Option<PathBuf>,
     /// The roles at Keystone of which an X-Service-Token needs one, as Neutron's `service_token_roles`
     #[arg(long, value_name = "ROLE,...", value_delimiter = ',', default_value = "service")]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     pub service_token_roles: Vec<String>,
     /// Send events about ports, such as network-vif-plugged, to this Nova: https://nova:8774/v2.1
     #[arg(long, value_name = "URL", requires = "nova_auth")]
