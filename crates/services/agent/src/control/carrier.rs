@@ -202,7 +202,9 @@ mod tests {
         thread::scope(|scope| {
             let job = scope.spawn(move || job(address));
             while !job.is_finished() {
-                poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
+                // Another test's signal may end the wait. A panic here would leave the job blocked for ever.
+                let waited = poll.poll(&mut events, Some(Duration::from_millis(10)));
+                assert!(waited.err().is_none_or(|it| it.kind() == ErrorKind::Interrupted));
                 for event in &events {
                     let Source::Carried(number) = event.token().into() else { unreachable!() };
                     carrier.serve(number, relay.map(|it| (it, Greeting::Fresh)));
