@@ -17,7 +17,7 @@ BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-a
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
 	-Cllvm-args=-profile-summary-cutoff-hot=999900"
 
-.PHONY: programs build profile product package image test-packages test-image guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract smoke cases earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build profile product package image test-packages test-image guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract test-project smoke safety-cases cases earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -162,13 +162,20 @@ contract: programs ## Check the promises of tests/contract/PROMISES.md from outs
 		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
 	done; exit $$status
 
-smoke: bin/etcd ## The same briefly, with the tests' own build: wrong answers count, and no deadline does; needs root
-	python3 -B tests/judge_test.py
+# A project's folder with the tests' own build as its programs, so that CI builds only once.
+test-project: bin/etcd
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
-	rm -rf out/smoke && mkdir -p out/smoke/bin
-	ln -s $(abspath deploy tests) out/smoke
-	install bin/etcd $(addprefix $(TARGET)/$(PROFILE:dev=debug)/,meshgate meshgate-lab meshgate-agent) out/smoke/bin
-	python3 tests/contract/check.py out/smoke/records --smoke --project out/smoke --jobs $$(($$(nproc) / 3 + 1)) $(ARGS)
+	rm -rf out/test-project && mkdir -p out/test-project/bin
+	ln -s $(abspath deploy tests) out/test-project
+	install bin/etcd $(addprefix $(TARGET)/$(PROFILE:dev=debug)/,meshgate meshgate-lab meshgate-agent) out/test-project/bin
+
+smoke: test-project ## The same briefly, with the tests' own build: wrong answers count, and no deadline does; needs root
+	python3 -B tests/judge_test.py
+	rm -rf out/smoke
+	python3 tests/contract/check.py out/smoke/records --smoke --project out/test-project --jobs $$(($$(nproc) / 3 + 1)) $(ARGS)
+
+safety-cases: test-project ## Play a case for each kind of leak or lost data, with the tests' own build; needs root
+	MG_PROJECT=out/test-project tests/cases/run --names-from tests/cases/ci.txt --jobs $$(($$(nproc) / 5 + 1))
 
 cases: programs ## Play each bug's case and its control on real processes; ARGS='NAME...' for some; needs root
 	tests/cases/run $(ARGS)
@@ -225,7 +232,7 @@ rehearse: product ## Go through docs/operating/install-by-hand.md in network nam
 test-packages: guest earlier bin/debian.tar .venv/ansible/installed ## Package a clone of the last commit, and install it in containers with systemd; needs root
 	rm -rf out/clone && git clone --quiet file://$(CURDIR) out/clone
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/clone $(MAKE) -C out/clone package
-	for way in guide ansible upgrade; do \
+	for way in guide ansible upgrade apt; do \
 		MESHGATE_EARLIER=$(abspath out/earlier) PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian.tar || exit; \
 	done
 

@@ -91,6 +91,23 @@ class Excuses(unittest.TestCase):
         self.assertEqual([breaches(judge.no_loops, *story, *[hop] * count) for count in (1, 2)], [0, 1])
         self.assertEqual([breaches(judge.no_late_packets, *story, arrived(t)) for t in (2, 9)], [0, 1])
 
+    def test_only_a_packet_of_other_ports_is_no_tracer(self):
+        story = flow(), *[sent(n, n, length=600) for n in range(4)], *[event("hop", n, length=600, sender="h0", to="h1", ports=["a", "b"]) for n in range(4)]
+        for ports, count in (["a", "b"], 1), (["a", "c"], 1), ([], 1), (["c"], 0):
+            self.assertEqual(breaches(judge.no_loops, *story, *[event("hop", 3.5, length=600, sender="g0", to="h2", ports=ports)] * 2), count)
+
+    def test_in_an_outage_only_an_early_read_beside_most_members_may_succeed(self):
+        cloud = event("cloud", -1, stores=["s0", "s1", "s2"])
+
+        def outage(kind, others=("s0", "s1", "s2")):
+            return [event("fault", 10, held=10, ending=20, end=20, node=node, others=others) | {"kind": kind} for node in ("s0", "s1")]
+
+        for faults, t, method, count in (
+            (outage("cut"), 11, "GET", 0), (outage("cut"), 14, "GET", 1), (outage("cut"), 11, "PUT", 1),
+            (outage("cut", ("s0", "s1", "s2", "a0")), 11, "GET", 1), (outage("kill"), 11, "GET", 1), (outage("pause"), 11, "GET", 1),
+        ):
+            self.assertEqual(breaches(judge.outage_refuses_writes, cloud, *faults, call(t, "list", method=method, server="a0")), count)
+
     def test_only_a_loss_of_flows_under_a_connection_excuses_its_reset(self):
         story = flow(protocol="tcp") | {"t": 5}, event("place", 0, guest="red", host="h0", how="boot")
         reset = event("reset", 20, flow=1, error="Connection reset by peer")
@@ -98,6 +115,18 @@ class Excuses(unittest.TestCase):
             fault = event("fault", t, end=t + 1, node=node) | {"kind": kind}
             self.assertEqual(breaches(judge.no_resets, *story, fault, reset), count)
             self.assertEqual(breaches(judge.no_resets, *story, fault, reset | {"error": "the stream holds b'x'"}), 1)
+
+    def test_a_loss_on_a_host_that_did_not_hold_the_connection_excuses_no_reset(self):
+        places = [event("place", t, guest="red", host=host, how="resume") for t, host in ((0, "h0"), (10, "h1"))]
+        story = flow(protocol="tcp"), *places, event("reset", 20, flow=1, error="Connection reset by peer")
+        for answered, t, node, count in (9, 15, "h0", 0), (11, 15, "h0", 1), (4, 9.5, "h1", 0), (4, 5, "h1", 1), (14, 15, "h1", 0), (17, 15, "h1", 1):
+            fault = event("fault", t, end=t + 1, node=node) | {"kind": "lose_state"}
+            self.assertEqual(breaches(judge.no_resets, *story, fault, event("ok", answered, flow=1, n=0, sent=answered)), count)
+
+    def test_a_write_is_ordered_among_its_own_tenants(self):
+        for book, count in ("red", 1), ("green", 0):
+            writes = call(1, "create", book="red", version=[0, 9]), call(2, "delete", book=book, version=[0, 5])
+            self.assertEqual(breaches(judge.writes_are_ordered, *writes), count)
 
     def test_a_refused_claim_gives_no_address(self):
         for status, count in (409, 1), (504, 0):

@@ -16,9 +16,9 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "tests/cases/clients"))
-import lab  # type: ignore[import-not-found]
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "tests/cases"))
 import rig  # type: ignore[import-not-found]
+import rig.clients as lab  # type: ignore[import-not-found]
 import webs  # type: ignore[import-not-found]
 
 TENANT, LBAAS, PAGE = "spare", lab.LBAAS, "x" * 1000

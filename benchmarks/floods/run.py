@@ -20,8 +20,8 @@ import time
 from typing import Any
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, "tests/cases/stress")
-common, cloud, linux = (importlib.import_module(name) for name in ("common", "cloud", "linux"))
+sys.path.insert(0, "tests/cases")
+common, cloud, linux = (importlib.import_module(name) for name in ("rig.bystander", "cloud", "linux"))
 
 HERE = pathlib.Path(__file__).parent
 FLOATING, GREEN, BALANCER, FORWARDED = (f"198.18.3.{last}" for last in range(10, 14))

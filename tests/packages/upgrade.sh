@@ -1,5 +1,6 @@
-# Installs the release that is built in the tree MESHGATE_EARLIER by hand, and follows docs/operating/upgrade.md from
-# there to packages and an issuer. A guest keeps one TCP connection through NAT all the while.
+# Two ways to follow docs/operating/upgrade.md from the release that is built in the tree MESHGATE_EARLIER. `upgrade` installs
+# that by hand, and ends with packages and an issuer. `apt` installs its packages, upgrades, rolls back and upgrades again.
+# A guest keeps one TCP connection through NAT all the while.
 
 api_servers=10.0.0.1:9696,10.0.0.2:9696,10.0.0.3:9696
 token=the-operators-token-of-this-test
@@ -66,12 +67,48 @@ for line in sys.stdin.buffer:
 
 still_connected() { echo hello >&"${server[1]}" && read -rt 60 <&"${server[0]}" && [[ $REPLY = hello ]]; }
 
-restart_in_order() {
-  for process in {store,relay,api}@control-{0,1,2} gateway@gateway-{0,1} host@host-{0,1}; do
+restart() { # UNIT@MACHINE...
+  for process; do
     on "${process#*@}" systemctl restart "meshgate-${process%@*}"
     eventually operator meshgate status
     still_connected
   done
+}
+
+restart_in_order() { restart {store,relay,api}@control-{0,1,2} "$@" {gateway,announce}@gateway-{0,1} host@host-{0,1}; }
+
+# A process that nobody has restarted runs a program that its package has replaced.
+none_is_left_behind() {
+  for machine in "${!addresses[@]}"; do
+    on "$machine" '! ls -l /proc/[0-9]*/exe 2>/dev/null | grep "meshgate.*(deleted)"'
+  done
+}
+
+upgrade_packages() {
+  install_packages "$(guide 1)"
+  restart_in_order issuer@control-0
+  restart proxy@host-{0,1}
+  none_is_left_behind
+  [[ $(operator meshgate status) != *UPGRADING* ]]
+}
+
+install_by_apt() {
+  "$MESHGATE_EARLIER/deploy/debian/build" "$MESHGATE_EARLIER/bin/product" earlier >/dev/null
+  packages=$work/earlier install_by_guide
+  connect_through_nat
+  still_connected
+
+  step "The upgrade"
+  upgrade_packages
+
+  step "The rollback"
+  operator "$(page restore 'Backup and restore'; page upgrade 'Rolling back' 1)"
+  packages=$work/earlier install_packages "$(page upgrade 'Rolling back' 2)"
+  restart {proxy,host}@host-{0,1} {announce,gateway}@gateway-{0,1} issuer@control-0 {api,relay,store}@control-{0,1,2}
+  none_is_left_behind
+
+  step "The upgrade, again"
+  upgrade_packages
 }
 
 install_by_upgrade() {

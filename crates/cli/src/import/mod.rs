@@ -20,7 +20,8 @@ use meshgate_neutron::import::{Batch, CLOUD_PROJECT, Standing};
 use self::plan::Inventory;
 use self::report::{Fate, Report};
 use self::{review::Reviewer, source::Source};
-use crate::{Connection, operator::output::Output};
+use crate::Connection;
+use crate::operator::{output::Output, servers::best_first};
 
 /// It outlasts an election of the store, and the restart of an API server.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
@@ -66,7 +67,7 @@ pub struct Args {
 
 /// Returns whether no project is held back.
 pub async fn run(args: Args) -> Result<bool> {
-    let api = args.connection.client()?.with_timeout(WRITE_PATIENCE);
+    let api = best_first(args.connection.client()?).await.with_timeout(WRITE_PATIENCE);
     let list = async || {
         let listed = api.call(Request::get("/meshgate/v1/import")).await;
         anyhow::Ok(listed.context("cannot ask Meshgate what it has")?.json::<Inventory>()?)

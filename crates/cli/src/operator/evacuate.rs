@@ -9,6 +9,7 @@ use meshgate_client::{Client, Error, Request, StatusCode};
 use meshgate_model::{HostRole, Revision};
 use meshgate_wire::operator::{Agent, Hosts};
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
 use super::Connection;
@@ -20,7 +21,7 @@ This moves ports, not VMs: each gets a prepared binding on another host, which i
 A VM that stays behind is cut off. So if any port is Nova's (device_owner compute:*), nothing is
 moved; use `openstack server migrate` or `openstack server evacuate`, which move both.
 It exits with 1 if a port could not be moved, or is being moved to one of these hosts.
-Running it again finishes the job.
+Running it again finishes the job. After Ctrl-C or SIGTERM it ends the moves that it has begun.
 
 Examples:
   meshgate evacuate host-7
@@ -94,7 +95,12 @@ pub async fn run(args: Args) -> Result<bool> {
         one.error = migrate(&client, one, &targets).await.err().map(|error| format!("{error:#}"));
         bar.inc(1);
     };
-    stream::iter(&mut moves).for_each_concurrent(usize::from(args.parallel), carry_out).await;
+    for one in &mut moves {
+        one.error = Some("the command was interrupted; run it again".to_owned());
+    }
+    // A move that is broken off leaves a binding, which a later run cannot tell from somebody else's.
+    let begun = stream::iter(&mut moves).take_until(interruption()?);
+    begun.for_each_concurrent(usize::from(args.parallel), carry_out).await;
     bar.finish_and_clear();
     moves.extend(incoming(&client, &sources).await?);
     let failed: Vec<_> = moves.iter().filter(|one| one.error.is_some()).collect();
@@ -105,6 +111,17 @@ pub async fn run(args: Args) -> Result<bool> {
         format!("{failures}Moved {moved} of {all} in {:.1?}.", began.elapsed())
     })?;
     Ok(failed.is_empty())
+}
+
+fn interruption() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
 }
 
 /// The moves to these hosts that somebody has prepared. Only they can know how each should end.

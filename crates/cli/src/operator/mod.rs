@@ -14,7 +14,7 @@ pub(crate) mod output;
 pub mod proxies;
 pub mod retire;
 pub mod rollback;
-mod servers;
+pub(crate) mod servers;
 pub mod status;
 pub mod trace;
 pub mod usage;

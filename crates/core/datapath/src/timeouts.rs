@@ -36,7 +36,7 @@ pub const TCP_TRANSITORY: Millis = Millis(30_000);
 /// Long enough to see a last FIN repeated, and short enough to free a NAT port within 2 s.
 pub const TCP_CLOSED: Millis = Millis(1_500);
 
-/// For this long a closed connection comes back if its peer repeats the FIN, unless its slot or its
+/// For this long a closed connection comes back if either side repeats its FIN, unless its slot or its
 /// NAT port has been needed. Linux repeats a FIN six times in 12.6 s.
 pub const TCP_LAST_ACK: Millis = Millis(15_000);
 

@@ -28,6 +28,8 @@ pub enum Clause {
     Witness,
     /// Nor is the agent's own.
     OwnDisk,
+    /// A disk is also ahead if it has had a write in a later term than the copy ends in.
+    Term,
 }
 
 /// The bounds of a search.
@@ -107,6 +109,8 @@ struct World {
     /// What each agent has used last, and what its disk holds.
     used: [Log; 2],
     saved: [Log; 2],
+    /// As much of that as came from the running store. An interim copy names no term.
+    applied: [Log; 2],
     wrong: Option<&'static str>,
 }
 
@@ -183,7 +187,10 @@ impl World {
         let meets = |clause, holds: bool| holds || setup.without == Some(clause);
         let (copy, theirs) = (self.disks[member].log, self.disks[other]);
         let is_pinned = copy.holds(theirs.pin) && copy.holds(self.disks[member].pin);
-        let is_not_ahead = |agent: usize| self.saved[agent].len() <= copy.len();
+        let is_not_ahead = |agent: usize| {
+            self.saved[agent].len() <= copy.len()
+                && meets(Clause::Term, self.applied[agent].end().0 <= copy.end().0)
+        };
         let is_offered = meets(Clause::Majority, self.stages[other] == Stage::Waiting)
             && meets(Clause::MostAdvanced, copy.end() >= theirs.log.end())
             && meets(Clause::PinnedCopy, is_pinned)
@@ -195,7 +202,10 @@ impl World {
                 if setup.is_strict || !it.has_gone_back {
                     it.require(is_whole, "an agent goes without a write");
                 }
-                it.require(is_not_ahead(GATEWAY) && is_not_ahead(agent), "a disk shows more");
+                for witness in [GATEWAY, agent] {
+                    it.require(it.saved[witness].len() <= copy.len(), "a disk shows more");
+                    it.require(copy.holds(it.applied[witness]), "a disk shows another write");
+                }
                 it.require(is_pinned, "a member knows of a longer copy");
                 (it.disks[member].pin, it.disks[other].pin) = (copy, copy);
                 (it.used[agent], it.saved[agent]) = (copy, copy);
@@ -233,10 +243,14 @@ impl World {
         for agent in [GATEWAY, HOST] {
             if self.confirmed.len() > self.used[agent].len() {
                 let log = self.confirmed;
-                offer(Step::Apply(agent), &|it| (it.used[agent], it.saved[agent]) = (log, log));
+                offer(Step::Apply(agent), &|it| {
+                    (it.used[agent], it.saved[agent], it.applied[agent]) = (log, log, log);
+                });
             }
             if setup.has_old_agents {
-                offer(Step::LoseDisk(agent), &|it| it.saved[agent] = Log::default());
+                offer(Step::LoseDisk(agent), &|it| {
+                    (it.saved[agent], it.applied[agent]) = Default::default();
+                });
             }
         }
     }

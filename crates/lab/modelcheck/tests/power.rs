@@ -30,6 +30,13 @@ fn each_clause_taken_away_goes_wrong() {
     }
 }
 
+/// A deposed leader's log is as long as the gateway's, but has other writes.
+#[test]
+fn witnesses_that_compare_only_lengths_take_a_copy_that_lacks_their_write() {
+    let (_, failure) = search(&Setup { without: Some(Term), ..SMALL });
+    assert_eq!(failure.unwrap().0, "a disk shows another write");
+}
+
 /// Why writes wait for the third member, or for an operator.
 #[test]
 fn two_members_that_start_by_themselves_can_lose_a_confirmed_write() {

@@ -234,6 +234,14 @@ fn the_outside_takes_over_a_flow_of_datagrams_whose_peers_prefix_has_changed_ten
     run(8_000_023_000_606);
 }
 
+/// Each fills a listener with handshakes that its members' guests have not taken: one has moved, one has two members, and one is on a used socket.
+#[test]
+fn a_syn_that_a_members_host_has_delivered_counts_toward_the_limit() {
+    for seed in [7_000_009_600_121, 7_000_010_000_814, 7_000_010_000_969] {
+        run(seed);
+    }
+}
+
 fn expect_to_fail(seed: u64, bug: &str) {
     let violation = meshgate_sim::run(seed, false).err();
     meshgate_testkit::expect_failure(bug, || assert_eq!(violation.map(|it| it.check), None));

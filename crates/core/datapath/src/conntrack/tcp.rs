@@ -255,13 +255,13 @@ impl ProtoState {
         self.has(VM_FIN_ACKED | PEER_FIN_ACKED) && !self.has(LOSSY)
     }
 
-    /// Whether a segment from the peer is exactly the FIN that it has sent before.
-    pub(super) fn is_repeated_fin(self, tcp: Tcp) -> bool {
+    /// Whether a segment is exactly the FIN that its sender has sent before.
+    pub(super) fn is_repeated_fin(self, sender: Side, tcp: Tcp) -> bool {
         let flags = tcp.flags;
         flags.has(TcpFlags::FIN)
             && flags.has(TcpFlags::ACK)
             && !flags.has(TcpFlags::SYN | TcpFlags::RST)
-            && end_of(tcp) == self.expected
+            && end_of(tcp) == if sender == Side::Vm { self.awaited } else { self.expected }
     }
 
     /// Whether the peer has asked for a new connection in place of this one.

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     DropReason,
     conntrack::{Flow, Found, NatTable, Origin, RunTag, Side, State, UNNAMED},
-    pipeline::{CtState, FILTERED, FollowUp, Missing, Plan, Rejection, View},
+    pipeline::{CtState, FILTERED, FollowUp, Plan, Rejection},
     ports::{Event, LocalPort, Phase},
     time::{Millis, Time},
     timeouts::SHORT_UDP_PORTS,
@@ -70,12 +70,6 @@ pub fn before(
     } else if has_arrived {
         effects.push(SideEffect::Port(local.index(), Event::Reconcile));
     }
-}
-
-/// Whether the pipeline is to decide on this packet of the guest as if its table lacked no flow.
-#[inline(always)]
-pub fn opens_as_query(local: &LocalPort, view: &View, packet: &Ip<&[u8]>) -> bool {
-    matches!(view.missing, Missing::Datagrams) && local.opens_queries() && packet.is_dns_query()
 }
 
 /// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.

@@ -1,5 +1,5 @@
 //! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow,
-//! and has a second gateway record each flow that was answered.
+//! and has a second gateway record each stream.
 
 use meshgate_model::{HostRef, Life, ObjectRef};
 use meshgate_wire::{
@@ -88,7 +88,7 @@ pub fn note_answer(
 
 /// For a translated flow of datagrams that has changed its state, or has had its timer restarted. With a copy at
 /// a second gateway, it outlives the loss of this host's table together with either gateway.
-/// The usual one is told only of a first answer that has made it a stream.
+/// The usual one is told only of the first answer, which has made it a stream.
 pub fn copy_to_second_gateway(
     renewals: &mut Renewals,
     (host, gateways): (&HostView, &Gateways),
@@ -96,8 +96,10 @@ pub fn copy_to_second_gateway(
     is_first_answer: bool,
     effects: &mut Vec<SideEffect>,
 ) -> Option<()> {
-    let is_answered = flow.state() == State::Established && !flow.is_from_last_life();
-    let copy = Translation::of(flow).filter(|it| is_answered && it.is_latest())?;
+    let is_stream = flow.state() == State::Established
+        && (flow.proto.is_stream() || !flow.is_short_service())
+        && !flow.is_from_last_life();
+    let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
     let usual = gateways.peek(host.now)?;
     let second = host.config.fleet.second_gateway(usual.id);
     let usual = (is_first_answer && flow.proto.is_stream()).then_some(usual);

@@ -97,7 +97,10 @@ impl<T> FairQueue<T> {
             (place, (size_of::<Queued<T>>() + bytes.len()) * weight);
         self.bytes += size;
         let ways = self.tenants.grow(owner.tenant, size).grow(owner.id, size);
-        ways.grow(way, size).grow(lane, size).push_back((Queued { context, bytes }, size));
+        let packets = ways.grow(way, size).grow(lane, size);
+        // Most lanes never have a second packet, and room for four is more than the allocator keeps at hand.
+        packets.reserve_exact(usize::from(packets.is_empty()));
+        packets.push_back((Queued { context, bytes }, size));
     }
 
     /// Charges for work on packets after they were served.

@@ -6,15 +6,24 @@
 //! A host finds a packet's flow in its table. A gateway has none, so it
 //! takes a flow for open once it has seen its tuple before, which a flood of random tuples does not achieve.
 
-use std::hash::{BuildHasher, Hash};
+use std::{
+    hash::{BuildHasher, Hash},
+    net::Ipv4Addr,
+};
 
 use foldhash::quality::FixedState;
 use meshgate_model::ObjectRef;
 use meshgate_wire::packet::{FlowKey, Ip, Transport, protocol, vlan};
 
+use crate::services::{dhcp, dhcpv6};
+
 /// Further flows share lanes, so that a round of all lanes stays short.
 const FLOW_LANES: u64 = 1_024;
 const SERVICE_LANES: u64 = 64;
+
+/// The two ports of an exchange, the lower first.
+const DHCP_PORTS: [[u16; 2]; 2] =
+    [[dhcp::SERVER_PORT, dhcp::CLIENT_PORT], [dhcpv6::CLIENT_PORT, dhcpv6::SERVER_PORT]];
 
 /// How many tuples are remembered at first, and at most. That is a few seconds of the fastest flood that a worker reads.
 const TUPLES: [usize; 2] = [1 << 10, 1 << 20];
@@ -91,18 +100,32 @@ impl Clue {
         let key = packet.quoted().map_or(packet.key(), FlowKey::reversed);
         match packet.transport() {
             Transport::Tcp(tcp) if tcp.flags.is_opening() => Self::New(service(key)),
-            transport => match (has_flow(&key), transport) {
-                (Some(true), _) => Self::Open(hash(key)),
-                (None, _) | (_, Transport::Tcp(_)) => {
-                    // A VM's answers to a flood have only their source in common.
-                    Self::Unknown(
-                        hash(key),
-                        service(if way == Way::FromPort { key.reversed() } else { key }),
-                    )
-                }
-                (Some(false), _) => Self::New(service(key)),
+            _ => match has_flow(&key) {
+                Some(true) => Self::Open(hash(key)),
+                Some(false) if may_open_flow(packet) => Self::New(service(key)),
+                // A VM's answers to a flood have only their source in common.
+                _ => Self::Unknown(
+                    hash(key),
+                    service(if way == Way::FromPort { key.reversed() } else { key }),
+                ),
             },
         }
+    }
+}
+
+/// For a packet that is no SYN. Open connections depend on neighbour discovery, DHCP and VRRP, which open none.
+fn may_open_flow(packet: Ip<&[u8]>) -> bool {
+    let destination = packet.destination();
+    match packet.transport() {
+        _ if destination.is_multicast() || destination == Ipv4Addr::BROADCAST => false,
+        Transport::Tcp(_) => false,
+        Transport::Icmp { .. } => packet.is_ping(),
+        Transport::Udp => {
+            let FlowKey { source_port, destination_port, .. } = packet.key();
+            !DHCP_PORTS
+                .contains(&[source_port.min(destination_port), source_port.max(destination_port)])
+        }
+        _ => true,
     }
 }
 

@@ -87,12 +87,17 @@ impl Shedding {
         self.sent.expire(now);
     }
 
-    /// Whether a packet can be told to open a connection without a look at the flow table: it is a SYN,
-    /// or another try of a datagram that was shed.
-    pub fn is_plainly_new(&self, port: ObjectRef, packet: Ip<&[u8]>) -> bool {
+    /// Whether a packet can be told to open a connection without the pipeline: it is a SYN, or another try
+    /// of a datagram that was shed. That may have passed since, at a time when nothing was drawn.
+    pub fn is_plainly_new(
+        &self,
+        port: ObjectRef,
+        packet: Ip<&[u8]>,
+        has_flow: impl FnOnce() -> bool,
+    ) -> bool {
         match packet.transport() {
             Transport::Tcp(tcp) => tcp.flags.is_opening(),
-            _ => self.refused.get((port, packet.key())).is_some(),
+            _ => self.refused.get((port, packet.key())).is_some() && !has_flow(),
         }
     }
 

@@ -32,7 +32,8 @@ impl<'a> View<'a> {
             stateless::check(self, (Side::Vm, Peer::OUTSIDE.id), meta, &CtState::Untracked)?;
             return Ok(plan(CtState::Untracked));
         }
-        let on_tuple = self.flows.find(self.port_index, &packet.key, self.now);
+        let on_tuple =
+            self.flows.find_from_vm(self.port_index, (&packet.key, packet.transport), self.now);
         egress::track(self, &packet, (Peer::OUTSIDE, NO_PORT), on_tuple.as_ref()).map(plan)
     }
 

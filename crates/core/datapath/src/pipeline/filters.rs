@@ -69,6 +69,7 @@ pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), Drop
         }
         Destination::Outside { router, .. } if flow.nat.is_none() && flow.peer != view.id => {
             view.tenant.connected_port(router, source).is_some_and(|vm| vm.id() == flow.peer)
+                && view.router_without_nat(source).is_none()
         }
         _ => false,
     };

@@ -66,14 +66,6 @@ impl LocalPort {
         }
     }
 
-    /// Whether a DNS query without a flow may open one, although other datagrams may not. Like a SYN, it shows that
-    /// it begins an exchange, and it takes its port from the term's fresh range.
-    pub fn opens_queries(&self) -> bool {
-        self.serving().is_some_and(|it| self.datagrams(it) == Coverage::Partial)
-            && self.machine.recovery.has_heard_the_living()
-            && self.snat_pool().knows_connections
-    }
-
     /// Whether flows may be about to come from an earlier host.
     pub fn expects_flows(&self, now: Time) -> bool {
         self.machine.import.expects_parent(now)

@@ -272,6 +272,60 @@ fn a_host_tells_an_open_flows_packets_from_new_ones_by_every_way_in() {
 }
 
 #[test]
+fn packets_that_open_no_flow_are_not_taken_for_new_connections() {
+    let (mut world, inside) = two_vms();
+    let Party::Vm(vm) = inside.client else { panic!() };
+    let packet =
+        |from: &str, to: &str, kind| Packet::new(from.parse().unwrap(), to.parse().unwrap(), kind);
+    let open = world.packet(vm, "10.0.1.6:5000", Kind::Udp);
+    assert!(world.send(vm, &open).is_some());
+    for (packet, is_new) in [
+        (packet("10.0.1.5:68", "10.0.1.1:67", Kind::Udp), false),
+        (packet("10.0.1.1:67", "10.0.1.5:68", Kind::Udp), false),
+        (packet("10.0.1.5:9", "224.0.0.18:9", Kind::Udp), false),
+        (packet("10.0.1.5:9", "255.255.255.255:9", Kind::Udp), false),
+        (packet("10.0.1.5:1", "10.0.1.1:1", Kind::Pong), false),
+        (open, false),
+        (packet("10.0.1.5:9", "10.0.1.1:53", Kind::Udp), true),
+        (packet("10.0.1.5:1", "10.0.1.1:1", Kind::Ping), true),
+    ] {
+        for way in [Way::FromPort, Way::ToPort] {
+            let (frame, host) = (world.frame(vm, &packet.bytes()), &world.hosts[0].host);
+            let clue = host.as_ref().unwrap().clue_of(vm, way, &frame);
+            assert_eq!(matches!(clue, Clue::New(_)), is_new, "{packet:?}, {way:?}");
+        }
+    }
+}
+
+#[test]
+fn a_datagram_flow_whose_first_try_was_shed_loses_nothing_once_it_is_open() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    note_lags(&mut world, [110; 100]);
+    let shed = (0..100).find_map(|_| {
+        let packet = world.packet(inside.client, "10.0.1.6:53", Kind::Udp);
+        let before = world.drops(DropReason::Overloaded);
+        world.send(inside.client, &packet);
+        (world.drops(DropReason::Overloaded) > before).then_some(packet)
+    });
+    let packet = shed.unwrap();
+    note_lags(&mut world, [0; 2]);
+    assert!(world.send(inside.client, &packet).is_some());
+    note_lags(&mut world, [110; 10]);
+    assert!((0..20).all(|_| world.send(inside.client, &packet).is_some()));
+}
+
+#[test]
+fn an_agent_sheds_most_new_connections_as_soon_as_it_is_starved() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    note_lags(&mut world, [110; 25]);
+    let opened = (0..200).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_some());
+    let opened = opened.count();
+    assert!(opened <= 10, "{opened}");
+}
+
+#[test]
 fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_waited() {
     for (lag_ms, is_busy, is_starved) in [(60, true, false), (95, true, true), (500, false, false)]
     {
@@ -410,6 +464,12 @@ fn a_starved_agent_has_only_the_tenant_shed_whose_packets_starve_it() {
         let shed = [red, green]
             .map(|vm| (0..20).filter(|_| world.connect(vm, SERVER, TCP).is_none()).count());
         assert!(matches!(shed, [16..=20, 0]), "{is_gateway}: {shed:?}");
+        let (host, gateway) = (world.hosts[0].host.as_ref().unwrap(), &world.gateways[0].gateway);
+        let refuses = [red, green].map(|vm| match is_gateway {
+            true => gateway.refuses_to_queue_new(vm.tenant, world.now.into()),
+            false => host.refuses_to_queue_new(vm.tenant, world.now.into()),
+        });
+        assert_eq!(refuses, [true, false], "{is_gateway}");
     }
 }
 

@@ -135,6 +135,8 @@ fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1);
+    // Host 0 gives its table up, so that the boot there takes another port.
+    world.wait(1_100);
     world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
     restore(&mut world, &backup);
     world.cloud.runs_on.insert(vm, 0);

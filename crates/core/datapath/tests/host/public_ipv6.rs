@@ -116,6 +116,21 @@ fn an_error_that_needs_no_flow_comes_from_no_address_of_the_tenant() {
 }
 
 #[test]
+fn a_server_behind_a_director_answers_the_outsides_datagrams_directly() {
+    let (mut world, [director, server]) = two_routers();
+    unsecure(&mut world, director);
+    world.add_pair(server, &format!("{}/128", address(1, 5)), None);
+    let (client, service) = ("[2001:db9::1]:9", &format!("[{}]:53", address(1, 5)));
+    for _ in 0..2 {
+        let call = udp_frame((world.mac(director), world.mac(server)), client, service, b"call");
+        assert_eq!(world.emit(director, &call), [server]);
+        let answer = udp_frame((world.mac(server), router_mac(1)), service, client, b"answer");
+        world.emit(server, &answer);
+        assert!(world.arrived.iter().any(|it| it.0 == Party::Outside));
+    }
+}
+
+#[test]
 fn a_private_subnet_with_a_public_prefix_does_not_reach_the_outside() {
     for is_secured in [true, false] {
         let (mut world, [real, _]) = two_routers();

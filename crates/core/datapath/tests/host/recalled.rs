@@ -1,11 +1,9 @@
 //! What a host gets back from some of the gateways, while it cannot be sure of the rest.
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::peer::Message;
+use meshgate_wire::peer::{Message, Scope};
 
 use crate::{recovery::LONGEST_WAIT, world::*};
-
-const NAME_SERVER: &str = "203.0.113.9:53";
 
 const LOSSES: [fn(&mut World, ObjectRef); 2] = [
     |world, _| world.restart(0, Disk::Blank),
@@ -226,51 +224,6 @@ fn a_host_that_has_lost_its_state_beside_a_dead_gateway_opens_a_flow_of_datagram
     meshgate_testkit::expect_failure("new-udp-waits-beside-a-dead-gateway", || assert!(opens));
 }
 
-/// Sends a DNS query from that socket, and gives it as its server sees it.
-fn ask(world: &mut World, vm: ObjectRef, socket: &Packet) -> Option<Packet> {
-    let query = socket.clone().with_data(*b"id\x01\0\0\x01\0\0\0\0\0\0\x03org\0\0\x01\0\x01");
-    world.send(vm, &query).map(|(_, seen)| seen)
-}
-
-#[test]
-fn beside_a_dead_gateway_a_host_that_has_lost_its_state_opens_dns_queries_and_nothing_else() {
-    for (lose, gateway) in LOSSES.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
-        let mut world = World::new();
-        let vm = world.vm(0, "10.0.0.5");
-        let [answered, unanswered, new, opaque] =
-            [(); 4].map(|()| world.packet(vm, NAME_SERVER, Kind::Udp));
-        let old = [&answered, &unanswered].map(|it| ask(&mut world, vm, it).unwrap());
-        assert!(world.send(Party::Outside, &old[0].reply(Kind::Udp)).is_some());
-        world.gateways[gateway].is_dead = true;
-        lose(&mut world, vm);
-        keep_sending(&mut world, vm);
-
-        let seen = ask(&mut world, vm, &new).expect("a new query passes");
-        assert!(old.iter().all(|it| it.from != seen.from));
-        let (receiver, answer) = world.send(Party::Outside, &seen.reply(Kind::Udp)).unwrap();
-        assert_eq!((receiver, answer.to), (vm.into(), new.from));
-        assert_eq!(ask(&mut world, vm, &answered).map(|it| it.from), Some(old[0].from));
-        assert!(world.send(vm, &opaque.with_data(*b"a tunnel over the port of DNS")).is_none());
-    }
-}
-
-#[test]
-fn a_dns_query_waits_for_the_report_that_has_its_sockets_port() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    let socket = world.packet(vm, NAME_SERVER, Kind::Udp);
-    let old = ask(&mut world, vm, &socket).unwrap();
-    world.gateways.iter_mut().for_each(|it| it.is_dead = true);
-    world.restart(0, Disk::Blank);
-    keep_sending(&mut world, vm);
-    assert!(ask(&mut world, vm, &socket).is_none());
-    world.gateways.iter_mut().for_each(|it| it.is_dead = false);
-    // A port that it had taken meanwhile would show now, before the next report.
-    assert!(ask(&mut world, vm, &socket).is_none_or(|it| it.from == old.from));
-    keep_sending(&mut world, vm);
-    assert_eq!(ask(&mut world, vm, &socket).map(|it| it.from), Some(old.from));
-}
-
 #[test]
 fn a_boot_reserves_no_port_of_a_flow_that_has_expired() {
     let mut world = World::new();
@@ -334,6 +287,29 @@ fn many_boots_on_a_host_ask_a_silent_gateway_no_more_than_one_does_and_all_get_t
     world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
     world.wait(1_100);
     assert!(!connect(&mut world).iter().any(|it| old.contains(it)));
+}
+
+#[test]
+fn many_lost_tables_of_a_host_ask_a_gateway_one_after_another_and_all_get_their_flows() {
+    let mut world = World::new();
+    let vms = Vec::from_iter((5..35).map(|n| world.vm(0, &format!("10.0.0.{n}"))));
+    let streams = Vec::from_iter(vms.iter().map(|&vm| world.connect(vm, SERVER, UDP).unwrap()));
+    world.ignore_queries();
+    world.capture.clear();
+    world.restart(0, Disk::Blank);
+    for &vm in &vms {
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        world.inject(vm, &syn.bytes());
+    }
+    world.wait(2_000);
+    assert_eq!(world.count("terms_begun"), 30);
+    let asks_for_flows = |it: &&Datagram| matches!(Message::decode(&it.open().1), Some(Message::Query(it)) if it.scope == Scope::Datagrams);
+    // Turns of 20, 40, ... 1,000 ms at each of two gateways.
+    assert!(world.capture.iter().filter(asks_for_flows).count() <= 2 * 7);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(1_200);
+    world.arrived.clear();
+    assert!(streams.iter().all(|it| world.works(it)));
 }
 
 #[test]

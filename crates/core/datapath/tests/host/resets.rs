@@ -112,6 +112,25 @@ fn a_stale_host_resets_no_connection_of_its_floating_ips_next_vm() {
     assert!(world.drops(meshgate_datapath::DropReason::NoFlow) > 0);
 }
 
+/// Simulator seed 7000010004856.
+#[test]
+fn a_client_is_not_reset_while_its_floating_ip_is_away_for_a_moment() {
+    let (mut world, [first, second]) = network([0, 1]);
+    world.edit(|cloud| cloud.float(first, "198.19.0.9"));
+    let connection = world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    let pass_on = |world: &mut World, from, to| {
+        world.edit(|cloud| {
+            cloud.detail(from).floating.clear();
+            cloud.float(to, "198.19.0.9");
+        });
+    };
+    pass_on(&mut world, first, second);
+    let was_reset = is_reset(&mut world, Party::Outside, &connection.request);
+    pass_on(&mut world, second, first);
+    assert!(world.works(&connection));
+    meshgate_testkit::expect_failure("a-floating-ip-that-comes-back", || assert!(!was_reset));
+}
+
 #[test]
 fn clients_of_a_virtual_ips_last_holder_are_reset() {
     let (mut world, [first, second, _]) = network([0, 1, 2]);

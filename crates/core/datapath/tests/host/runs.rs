@@ -43,6 +43,23 @@ fn a_second_child_gets_the_tcp_flows_and_the_gateways_datagrams() {
     assert!(all.iter().all(|it| world.works(it)));
 }
 
+/// Simulator seed 7000010000147. Host 1 hears of the activation before it hears that its first process has ended.
+#[test]
+fn a_table_that_its_child_has_taken_outlasts_its_process_by_a_second() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.keeps_sources = true;
+    resume(&mut world, vm, 1);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.fall_back(vm);
+    world.migrate(vm, 1);
+    world.hosts[0].hypervisor.end(vm);
+    world.wait(500);
+    world.send_rarp(vm);
+    world.wait(1_000);
+    assert!(world.works(&all[0]));
+}
+
 /// Host 1 has had the guest under a term of its own, unknown to host 0's table.
 #[test]
 fn a_late_table_gives_no_datagrams_unless_its_term_is_the_last() {
@@ -753,6 +770,25 @@ fn a_flow_of_an_earlier_visit_stays_over_although_two_runs_share_their_tag() {
         });
         assert!(world.is_dead(&closed) && world.works(&open), "{twin:?}");
     }
+}
+
+/// Simulator seed 7000010004184. The port's flows come at its binding, and come again with the table at the guest's first frame.
+#[test]
+fn a_handshake_that_ends_before_the_parents_table_comes_stays_ended() {
+    let mut world = World::new();
+    let (vm, peer) = (world.vm(0, "10.0.0.5"), world.vm(2, "10.0.0.6"));
+    let syn = world.packet(vm, "10.0.0.6:80", Kind::tcp("S", 99, 0));
+    let (_, seen) = world.send(vm, &syn).unwrap();
+    world.answers_probes = false;
+    world.store_down = true;
+    world.bind_unconfirmed(vm, 1, 100);
+    assert_eq!(world.send(peer, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap().0, vm.into());
+    world.send_rarp(vm);
+    let segment = Packet { kind: Kind::tcp("A", 100, 500), data: vec![1; 10], ..syn };
+    assert!(world.send(vm, &segment).is_some());
+    world.wait(200_000);
+    assert_eq!(world.send(peer, &seen.reply(Kind::tcp("A", 500, 110))).unwrap().0, vm.into());
+    assert!(world.send(vm, &segment).is_some());
 }
 
 /// Simulator seed 10000000000493.

@@ -203,6 +203,32 @@ fn a_repeated_fin_gets_its_last_ack_long_after_the_close_and_nothing_else_gets_i
     }
 }
 
+/// The old host delivers the last ACK to a guest that has already stopped for its move.
+#[test]
+fn a_vm_that_has_missed_its_last_ack_may_repeat_its_fin_and_send_nothing_else() {
+    for (to, has_moved) in [(SERVER, false), (SERVER, true), ("10.0.0.6:80", true)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.vm(3, "10.0.0.6");
+        let [late, too_late] = [(); 2].map(|()| world.connect(vm, to, TCP).unwrap());
+        world.close(&too_late);
+        world.wait(4_000);
+        world.close(&late);
+        if has_moved {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        world.wait(timeouts::TCP_LAST_ACK.0 - 2_000);
+        let mut source_of = |it: &Connection, flags, sequence| {
+            let arrival = world.send(vm, &bare(&it.request, flags, sequence, 511));
+            arrival.filter(|(party, _)| *party == it.server).map(|(_, seen)| seen.from)
+        };
+        assert_eq!(source_of(&too_late, "AF", 110), None);
+        assert_eq!([source_of(&late, "A", 111), source_of(&late, "AF", 109)], [None; 2]);
+        assert_eq!(source_of(&late, "AF", 110), Some(late.response.to), "{to}");
+        assert!(world.send(late.server, &bare(&late.response, "A", 511, 111)).is_some());
+    }
+}
+
 #[test]
 fn no_data_reaches_a_translated_flow_until_its_peer_has_sent_a_syn() {
     for has_floating_ip in [false, true] {

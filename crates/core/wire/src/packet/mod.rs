@@ -5,7 +5,6 @@
 
 mod arp;
 pub mod checksum;
-mod dns;
 pub mod ecn;
 mod ethernet;
 mod ip;

@@ -1,7 +1,7 @@
 //! The mark that makes each frame unique, and lets any machine judge it without asking the sender.
 //!
 //! It is an experimental TCP option (RFC 6994), so a SYN has room for it and NAT leaves it alone.
-//! In UDP and in an ICMP echo the same bytes start the payload, or follow the question of a DNS query.
+//! In UDP and in an ICMP echo the same bytes start the payload.
 
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;

@@ -42,9 +42,6 @@ const TCP: u8 = 6;
 const UDP: u8 = 17;
 const MSS_OPTION: [u8; 4] = (0x0204_0000 | (SEGMENT_BYTES + MARK_BYTES as u32)).to_be_bytes();
 
-/// DNS's header, and a question for the root's address.
-const DNS_QUERY: &[u8] = b"Mg\x01\0\0\x01\0\0\0\0\0\0\0\0\x01\0\x01";
-
 pub(crate) const FIN: u8 = 0x01;
 pub(crate) const SYN: u8 = 0x02;
 pub(crate) const RST: u8 = 0x04;
@@ -103,13 +100,6 @@ impl Segment {
         MTU - (IP_BYTES + DATAGRAM_BYTES) as u16 - u16::from(self.is_ipv6) * IPV6_EXTRA_BYTES
     }
 
-    /// What a datagram has before its mark. A short exchange over UDP stands for a DNS query.
-    fn preamble(&self) -> &'static [u8] {
-        let is_query = (self.protocol, self.mark.purpose) == (Protocol::Udp, Purpose::Short)
-            && self.mark.turn.is_callers();
-        if is_query { DNS_QUERY } else { &[] }
-    }
-
     /// Appends the packet. An IPv6 one needs [its addresses](crate::world::World::ipv6_ends).
     pub fn write(&self, ipv6: Option<ipv6::Ends>, out: &mut Vec<u8>) {
         let start = out.len();
@@ -162,8 +152,7 @@ impl Segment {
 
     fn write_datagram(&self, out: &mut Vec<u8>) {
         let (source, destination) = (self.source.port(), self.destination.port());
-        let length =
-            DATAGRAM_BYTES + usize::from(self.bytes).max(self.preamble().len() + MARK_BYTES);
+        let length = DATAGRAM_BYTES + usize::from(self.bytes).max(MARK_BYTES);
         let (request, reply) = if self.is_ipv6 {
             (ECHO_REQUEST_V6, ECHO_REPLY_V6)
         } else {
@@ -177,7 +166,6 @@ impl Segment {
             _ => [source, destination, length as u16, 0],
         };
         out.extend_from_slice(header.map(u16::to_be_bytes).as_flattened());
-        out.extend_from_slice(self.preamble());
         self.mark.write(out);
     }
 
@@ -216,9 +204,6 @@ impl Segment {
         let (mark_at, payload_at, (sequence, acknowledged, flags)) = match protocol {
             Protocol::Tcp => {
                 (TCP_BYTES, usize::from(head[12] >> 4) * 4, (word(1), word(2), head[13]))
-            }
-            _ if transport[DATAGRAM_BYTES..].starts_with(DNS_QUERY) => {
-                (DATAGRAM_BYTES + DNS_QUERY.len(), DATAGRAM_BYTES, (0, 0, 0))
             }
             _ => (DATAGRAM_BYTES, DATAGRAM_BYTES, (0, 0, 0)),
         };
@@ -364,9 +349,7 @@ pub(crate) mod tests {
         let (tcp, udp) = (Protocol::Tcp, Protocol::Udp);
         let mut ping = sample(Protocol::Icmp, 0, 99);
         ping.destination.set_port(0);
-        let (stream, mut query) = (sample(udp, 0, 99), sample(udp, 0, 99));
-        query.mark.purpose = Purpose::Short;
-        for segment in [sample(tcp, SYN, 0), sample(tcp, ACK, 401), stream, query, ping] {
+        for segment in [sample(tcp, SYN, 0), sample(tcp, ACK, 401), sample(udp, 0, 99), ping] {
             let bytes = written(segment);
             assert_eq!(Segment::parse(&bytes), Ok(segment));
             let sliced = SlicedPacket::from_ip(&bytes).unwrap();

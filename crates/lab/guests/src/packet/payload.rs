@@ -23,9 +23,7 @@ pub(super) fn of(segment: &Segment) -> &'static [u8] {
     let bytes = usize::from(segment.bytes.min(LONGEST_ECHO_BYTES));
     let (position, bytes) = match segment.protocol {
         Protocol::Tcp => (segment.sequence, bytes),
-        Protocol::Udp | Protocol::Icmp => {
-            (segment.mark.serial, bytes.saturating_sub(segment.preamble().len() + MARK_BYTES))
-        }
+        Protocol::Udp | Protocol::Icmp => (segment.mark.serial, bytes.saturating_sub(MARK_BYTES)),
     };
     &NOISE[position as usize % PERIOD..][..bytes]
 }

@@ -162,7 +162,9 @@ impl Shard {
         }
         self.report(slot, turn, false);
         if self.outlives_fault(slot) {
-            self.connections[slot].rounds += 1;
+            let connection = &mut self.connections[slot];
+            // Those tries have been judged with the exchange that they belong to.
+            (connection.rounds, connection.retried) = (connection.rounds + 1, None);
             return self.begin_exchange(slot, self.now);
         }
         match self.connections[slot].role {

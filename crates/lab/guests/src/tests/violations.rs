@@ -152,6 +152,14 @@ fn a_connection_must_outlive_a_fault_that_outlasts_a_guests_patience() {
     assert_eq!(found(&kill("kept", 15, 100 * SECOND)), [BrokenConnections]);
 }
 
+/// A guest's last try is lost in the fault, which is over when it begins again.
+#[test]
+fn an_exchange_that_follows_one_that_was_given_up_is_judged_by_its_own_tries() {
+    let standing = kill("kept", 8, 0).standing;
+    assert!(standing.judged > 0);
+    assert_eq!(standing.first_try, standing.judged);
+}
+
 /// The host that a VM has moved to by `now`, and when, if it has moved.
 fn last_move(plan: &Plan, vm: VmIx, now: Time) -> Option<(u32, Time)> {
     let mut changes = plan.vm(vm).changes.iter().rev().map(|&change| plan.change(change));

@@ -1,6 +1,6 @@
 //! A listener never has more connections than its limit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::TenantId;
 use meshgate_sync::timing::Now;
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Coverage,
     scenario::ms,
-    workload::{Connection, Guests, History, Protocol, Side, Step},
+    workload::{Connection, Guests, History, Party, Protocol, Sent, Side, Step},
 };
 
 /// A connection counts from its handshake to its latest packet. Its member's hosts must have had it for all that
@@ -46,20 +46,35 @@ pub fn check(
 /// How long a handshake that is never finished may keep its place, with room for its coarse timer.
 const HALF_OPEN: Now = ms(35_000);
 
-/// The most connections of a tenant's listener that its members' hosts can have a reason to count: those that have
-/// reached a member, less those whose whole close has.
-pub fn most_open(tenant: TenantId, guests: &Guests, now: Now) -> usize {
-    let have_passed = |step| {
-        let all = guests.sent.iter().filter(|it| it.has_arrived && it.side == Side::Client);
-        BTreeSet::from_iter(all.filter(|it| it.step == step).map(|it| it.connection))
-    };
-    let ended = &have_passed(Step::Close) & &have_passed(Step::LastAck);
-    let may_count = |(index, it): &(usize, &Connection)| {
-        is_balanced(it)
-            && (tenant_of(it), it.protocol) == (tenant, Protocol::Tcp)
-            && it.callee.is_some()
-            && (it.is_accepted || now < it.passed_at + HALF_OPEN)
-            && !ended.contains(index)
-    };
-    guests.connections.iter().enumerate().filter(may_count).count()
+/// When each connection's SYN was last delivered to each member. Its host keeps a place for it even if no guest has read
+/// that, as during a move. A repeated SYN may go to another member, and so take a second place.
+#[derive(Default)]
+pub struct Handshakes(BTreeMap<(usize, Party), Now>);
+
+impl Handshakes {
+    pub fn delivered(&mut self, member: Party, sent: Sent, now: Now) {
+        if (sent.side, sent.step) == (Side::Client, Step::Open) {
+            self.0.insert((sent.connection, member), now);
+        }
+    }
+
+    /// The most connections of a tenant's listener that its members' hosts can have a reason to count: those whose SYN
+    /// they have delivered, less those that have timed out unanswered or have wholly closed.
+    pub fn most_open(&self, tenant: TenantId, guests: &Guests, now: Now) -> usize {
+        let have_passed = |step| {
+            let all = guests.sent.iter().filter(|it| it.has_arrived && it.side == Side::Client);
+            BTreeSet::from_iter(all.filter(|it| it.step == step).map(|it| it.connection))
+        };
+        let ended = &have_passed(Step::Close) & &have_passed(Step::LastAck);
+        let may_count = |&(&(index, member), &at): &(&(usize, Party), &Now)| {
+            let it = &guests.connections[index];
+            let is_callee = it.callee.is_some_and(|callee| callee.party == member);
+            (tenant_of(it), it.protocol) == (tenant, Protocol::Tcp)
+                && match is_callee && it.is_accepted {
+                    true => !ended.contains(&index),
+                    false => now < at + HALF_OPEN,
+                }
+        };
+        self.0.iter().filter(may_count).count()
+    }
 }

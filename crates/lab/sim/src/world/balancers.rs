@@ -12,7 +12,6 @@ use crate::{
     checks::{
         Verdict,
         balancers::{Choice, config, is_balanced, tenant_of},
-        limits,
     },
     scenario::{Fault, RandomExt},
     workload::{self, ClientAction, Connection, Party, Protocol, Side, Step, balancer},
@@ -89,7 +88,8 @@ impl World {
     fn is_full(&self, tenant: TenantId) -> bool {
         self.history.latest(tenant).and_then(config::limited).is_some_and(|(id, limit)| {
             self.machines.connections(ObjectRef { tenant, id }, self.io.now) >= limit
-                && limits::most_open(tenant, &self.guests, self.io.now) as u64 >= limit
+                && self.checks.handshakes.most_open(tenant, &self.guests, self.io.now) as u64
+                    >= limit
         })
     }
 

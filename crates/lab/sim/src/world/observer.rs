@@ -40,6 +40,7 @@ pub struct Checks {
     pub order: Order,
     isolation: Isolation,
     resets: Resets,
+    pub handshakes: limits::Handshakes,
     rests: Rests,
     connections: Connections,
     verdicts: Verdicts,
@@ -71,6 +72,7 @@ impl Checks {
             order: Order::new(fleet),
             isolation: Isolation::default(),
             resets: Resets::default(),
+            handshakes: limits::Handshakes::default(),
             rests: Rests::default(),
             connections: Connections::default(),
             verdicts: Verdicts::default(),
@@ -301,6 +303,7 @@ impl World {
                     &mut self.coverage,
                 )?;
             }
+            checks.handshakes.delivered(party, sent, now);
             let stopped_at = party.map_or(Now::ZERO, |vm| self.guests.stopped_at(vm));
             balancers::judge(&arrival, (all, stopped_at), &mut self.coverage)?
         } else {

@@ -1,4 +1,4 @@
-//! The datapath's modules import each other in one direction, as ARCHITECTURE.md draws them.
+//! The datapath's modules import each other in one direction, as CONTRIBUTING.md draws them.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,8 @@ use crate::tree::{files, root};
 /// From the bottom up. A module imports only from the rows before its own.
 const DATAPATH: &[&str] = &[
     "time drops memory changes",
-    "timeouts counters slab floor fragments pending services overload",
+    "timeouts counters slab floor fragments pending services",
+    "overload",
     "tables",
     "conntrack",
     "pipeline",

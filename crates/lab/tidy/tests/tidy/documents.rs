@@ -47,9 +47,11 @@ fn every_expected_failure_is_a_known_issue_and_every_test_there_exists() {
             "docs/known-issues.md lacks {name}, for {case}"
         );
     }
-    let spans = page.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+    let limits = pages.iter().flat_map(|it| it.1.lines()).filter(|it| it.starts_with("- **Test"));
+    let spans = page.lines().chain(limits).flat_map(|line| line.split('`').skip(1).step_by(2));
     for name in spans.filter(|span| span.matches('_').count() > 3) {
-        assert!(code.contains(&format!("fn {name}(")), "docs/known-issues.md names `{name}`");
+        let is_there = code.contains(&format!("fn {name}(")) || open.contains(&format!("{name} "));
+        assert!(is_there, "a known issue or limit names `{name}`");
     }
 }
 

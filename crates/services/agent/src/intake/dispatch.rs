@@ -8,7 +8,7 @@ use std::{mem, time::Duration};
 
 use meshgate_datapath::{
     Arrival,
-    overload::{FairQueue, Lane, Load, Place, Queued, Sorter, Way, chargeable},
+    overload::{Clue, FairQueue, Lane, Load, Place, Queued, Sorter, Way, chargeable},
 };
 use meshgate_model::TenantId;
 use meshgate_wire::tunnel::{Kind, Sealed, is_control};
@@ -358,7 +358,7 @@ impl Scheduler {
         }
     }
 
-    /// Where it may wait. `None` if that is full, or the packet is not authentic.
+    /// Where it may wait. `None` if it is refused, or is not authentic.
     #[inline(never)]
     fn admit<R: Role>(
         &mut self,
@@ -370,6 +370,12 @@ impl Scheduler {
         let (owner, role) = (packet.owner(&datapath.role), &mut datapath.role);
         let (way, clue) = role.sort(&packet.origin, owner, packet.bytes);
         let place = Place { owner, way, lane: self.sorter.lane(clue) };
+        if matches!(clue, Clue::New(_))
+            && role.refuses_to_queue_new(owner.tenant, packet.arrival(turn))
+        {
+            role.read_losses().overloaded += packet.count() as u64;
+            return None;
+        }
         if self.queue.has_room(place) {
             return Some(place);
         }

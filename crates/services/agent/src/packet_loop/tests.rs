@@ -25,6 +25,9 @@ use crate::{
     worker::Freshness,
 };
 
+/// A packet of this one byte would open a connection.
+const SYN: u8 = b'S';
+
 /// Its first reads stand for those that find nothing, just before Linux has deleted a TAP.
 struct Stub {
     device: Device,
@@ -34,6 +37,7 @@ struct Stub {
     cost: Duration,
     /// How long a packet may wait.
     patience: Duration,
+    is_starved: bool,
     losses: Losses,
     load: Load,
 }
@@ -48,6 +52,7 @@ impl Role for Stub {
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
     fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { std::thread::sleep(self.cost); self.received.extend(&*bytes) }
     fn is_overdue(&self, arrival: Arrival, _: bool) -> bool { arrival.waited > self.patience }
+    fn refuses_to_queue_new(&self, _: TenantId, _: Arrival) -> bool { self.is_starved }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
     fn set_current(&mut self, _: bool) {}
@@ -55,7 +60,7 @@ impl Role for Stub {
     fn heard_relay(&mut self, _: Freshness, _: Duration) {}
     fn rings(&mut self) -> Option<&mut Rings> { None }
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
-    fn sort(&self, _: &Origin, _: ObjectRef, _: &[u8]) -> (Way, Clue) { (Way::ToPort, Clue::NO_FLOW) }
+    fn sort(&self, _: &Origin, _: ObjectRef, bytes: &[u8]) -> (Way, Clue) { (Way::ToPort, if bytes == [SYN] { Clue::New(0) } else { Clue::NO_FLOW }) }
     fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
     fn key_for(&mut self, _: &Sealed) -> Option<PacketKey> { None }
     fn accept_tail(&mut self, _: &Sealed, _: u16) -> bool { false }
@@ -115,6 +120,7 @@ fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
             received: Vec::new(),
             cost: Duration::ZERO,
             patience: MAX_WAIT,
+            is_starved: false,
             losses: Losses::default(),
             load: Load::default(),
         },
@@ -149,6 +155,30 @@ fn a_flooded_ports_overdue_packets_are_dropped_together_and_its_fresh_one_passes
         assert!(role.received.len() < 20 && role.received.ends_with(&[1]));
         assert_eq!(role.losses.overdue + role.received.len() as u64, 10_000);
     });
+}
+
+#[test]
+fn a_starved_worker_queues_open_connections_packets_and_refuses_new_ones() {
+    for is_starved in [false, true] {
+        let (_, _, worker) = start();
+        worker.lock().role.cost = Duration::from_millis(1);
+        worker.lock().role.is_starved = is_starved;
+        let (mut access, mut dispatcher) = (Access::new(&worker, None), Dispatcher::new(1));
+        while dispatcher.queue().is_empty() {
+            dispatcher.take(Packet::new(Origin::Device(0), &mut [0], Duration::MAX), &mut access);
+        }
+        for byte in [SYN, 1] {
+            dispatcher
+                .take(Packet::new(Origin::Device(0), &mut [byte], Duration::MAX), &mut access);
+        }
+        while !dispatcher.queue().is_empty() {
+            dispatcher.end_turn(&mut access, |_| ());
+        }
+        access.with(|Worker { role, .. }, _| {
+            assert_eq!([SYN, 1].map(|it| role.received.contains(&it)), [!is_starved, true]);
+            assert_eq!(role.losses.overloaded, u64::from(is_starved));
+        });
+    }
 }
 
 #[test]

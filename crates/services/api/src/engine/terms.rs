@@ -7,14 +7,16 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meshgate_model::{HostId, ObjectRef, RangeRequest};
-use meshgate_writer::{Work, Write};
+use meshgate_neutron::state::Port;
+use meshgate_writer::{View, Work, Write};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinSet};
 
 use super::{Effort, Engine};
 
-/// Few enough that the backlog does not stand because of them.
-const AT_ONCE: usize = 128;
+/// A server grants so many in the time of one transaction. They take half of the least share that a tenant has of
+/// a backlog which holds nothing else, so its own writes still find room.
+const AT_ONCE: usize = 256;
 /// Further ones are dropped, and their hosts repeat them.
 const MAX_WAITING: usize = 1 << 17;
 /// A host that has not repeated its request for this long has its term, or has asked another server since.
@@ -47,6 +49,9 @@ impl Terms {
                     terms.has_news.notified().await;
                     continue;
                 };
+                if engine.latest().is_some_and(|view| is_settled(&view, &request)) {
+                    continue;
+                }
                 let write = Write { work: Work::Ranges(host, request), key: None, limited: true };
                 engine.submit(write, Effort::Light, engine.now(), || {}).await;
             }
@@ -55,6 +60,12 @@ impl Terms {
         workers.collect::<()>().await;
         Ok(())
     }
+}
+
+/// Whether the port has a later term already. Most repeats were sent while the first request was being saved.
+fn is_settled(view: &View, request: &RangeRequest) -> bool {
+    let port = view.tenant(request.port.tenant).and_then(|it| it.get::<Port>(request.port.id));
+    port.zip(request.term).is_some_and(|(port, term)| port.object.term().number > term.replaces)
 }
 
 /// Served round and round in the order of the ports, so that a tenant's requests share their transactions.

@@ -63,7 +63,7 @@ const WRITE_GAP: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Ledger")]
 pub struct LedgerArgs {
-    /// How often to read the hosts' counts of traffic. A host that loses power loses those since the last time
+    /// How often to read the hosts' counts of traffic
     #[arg(long, value_name = "S", default_value_t = 300, value_parser = clap::value_parser!(u16).range(5..=3_600))]
     pub usage_interval_s: u16,
     /// How long to remember who had a public address

@@ -17,7 +17,9 @@ impl Host {
             let found = match way {
                 Way::FromPort => flows.find(local.index(), key, now),
                 _ => (flows.find(local.index(), &key.reversed(), now))
-                    .or_else(|| flows.find_translated(local.index(), key, now)),
+                    .or_else(|| flows.find_translated(local.index(), key, now))
+                    // A middlebox hands the VM's own datagram back.
+                    .or_else(|| flows.find(local.index(), key, now)),
             };
             // A tagged frame from a VM is a subport's, or has no flow.
             let needs_flow = local.config.as_ref()?.is_stateful()

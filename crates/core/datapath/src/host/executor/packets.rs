@@ -220,7 +220,11 @@ impl Executor {
         let is_answer = !self.balancer.monitors.is_empty()
             && self.with_balancer(sink, |it, cx| it.monitors.take_answer(port, frame, cx));
         let local = index.and_then(|index| self.ports.get(index));
-        match frame.packet().map(|packet| self.output.admission.check_early(port, packet)) {
+        let admitted = frame.packet().map(|packet| {
+            let flow = || index.and_then(|it| self.flows.find(it, &packet.key(), self.now));
+            self.output.admission.check_early(port, packet, || flow().is_some())
+        });
+        match admitted {
             Some(Err(reason)) => reason.into(),
             _ if is_answer => Verdict::Local(None),
             _ if let Some(index) = index.filter(|_| self.cache.is_some() && came == self.now)

@@ -19,8 +19,8 @@ use crate::{
     time::{Millis, Time},
 };
 
-/// The most chunks for one pull. They fit in the asker's socket buffer.
-const BURST_CHUNKS: usize = 48;
+/// The most chunks for one pull, and so for one round trip: 6,656 IPv4 flows. They take a tenth of the asker's socket buffer.
+const BURST_CHUNKS: usize = 512;
 
 /// The most flows that one pull has read. Every other tenant's packets wait meanwhile.
 const MAX_READ: usize = 131_072;

@@ -38,6 +38,8 @@ pub struct Import {
     port_wait: Option<(Generation, Time)>,
     /// The same for the table that the guest's lacks.
     table_wait: Option<(Parent, Time)>,
+    /// When the old host's flows were first put in without a table.
+    merged_at: Option<Time>,
     /// The runs whose tables the run `taker` has taken, each with its host unless that is this one.
     taken: Vec<(Option<HostRef>, Parent)>,
     taker: Option<u64>,
@@ -119,8 +121,7 @@ impl Import {
         let previous = cx.switchover().and_then(Switchover::last_elsewhere);
         loop {
             self.ask(previous, erased, cx);
-            self.import_port(previous, cx);
-            if !self.import_table(previous, cx) {
+            if !self.import_port(previous, cx) && !self.import_table(previous, cx) {
                 break;
             }
         }
@@ -226,30 +227,41 @@ impl Import {
         }
     }
 
-    fn import_port(&mut self, previous: Option<Binding>, cx: &mut Context) {
-        let Some((generation, heard)) = self.port_wait else { return };
-        let source = self.sources.iter().find(|it| Some(it.host) == previous.map(|it| it.host));
-        let answer = source.and_then(Source::answer).filter(|it| !it.is_outdated);
+    /// Returns whether the guest's table has come with the port.
+    fn import_port(&mut self, previous: Option<Binding>, cx: &mut Context) -> bool {
+        let Some((generation, heard)) = self.port_wait else { return false };
+        let source = self.sources.iter().position(|it| Some(it.host) == previous.map(|it| it.host));
+        let answer = source.and_then(|at| self.sources[at].answer()).filter(|it| !it.is_outdated);
         let is_done = source.is_none() || answer.is_some();
         let (own, silence) = (*cx.ownership(), cx.host.now - heard);
         if !is_done && !own.has_served && cx.switchover().and_then(Switchover::unrecorded).is_some()
         {
-            return;
+            return false;
         }
         // A guest that has just booted has no flows to wait for.
         let has_booted = |it: NatTable| it.is_attached && !it.is_frozen && it.is_booted;
         let goes_on = silence >= IMPORT_TIMEOUT || own.table.is_some_and(has_booted);
-        if let Some(source) = source.filter(|_| is_done || goes_on && !own.has_served) {
+        let mut has_table = false;
+        if let Some(at) = source.filter(|_| is_done || goes_on && !own.has_served) {
             if answer.is_some_and(|it| it.is_uncounted) {
                 uncounted::cut_earlier_visits(cx);
             }
-            handover::merge_other_flows(source.flows().iter(), cx);
+            // The table brings the other flows along, and every tenant's packets wait while they are put in.
+            has_table = self.giver(previous, cx).is_some_and(|it| it.0 == at);
+            match has_table {
+                true => _ = self.import_table(previous, cx),
+                false => {
+                    handover::merge_other_flows(self.sources[at].flows().iter(), cx);
+                    self.merged_at.get_or_insert(cx.host.now);
+                }
+            }
             if is_done || silence >= IMPORT_TIMEOUT {
                 let counters = [Counter::MigrationsOverdue, Counter::MigrationsCompleted];
                 cx.emit(Effect::Count(counters[usize::from(is_done)]));
             }
             if answer.is_some() {
-                cx.emit(Effect::Send(source.host, Message::Done { generation, taken: None }));
+                let done = Message::Done { generation, taken: None };
+                cx.emit(Effect::Send(self.sources[at].host, done));
             }
         }
         let is_imported = is_done || silence >= GIVE_UP;
@@ -258,6 +270,20 @@ impl Import {
             it.has_served |= is_done || goes_on;
         });
         self.port_wait.take_if(|_| is_imported);
+        has_table
+    }
+
+    /// The source that has answered for the table which the guest's lacks, and what it has given.
+    fn giver(&self, previous: Option<Binding>, cx: &Context) -> Option<(usize, Option<Handover>)> {
+        let (parent, _) = self.table_wait.filter(|it| it.0.host != cx.host.tag)?;
+        let given = |source: &Source| {
+            let answer = source.answer().filter(|_| source.ask().wants.parent == Some(parent))?;
+            // A table without a name counts only if it is that of the binding before.
+            let is_last = |it: Stay| previous.is_some_and(|last| it.generation >= last.generation);
+            let handover = answer.handover.filter(|_| answer.stay.is_none_or(is_last));
+            (answer.host? == parent.host || parent.run == UNNAMED).then_some(handover)
+        };
+        self.sources.iter().enumerate().find_map(|(at, source)| Some((at, given(source)?)))
     }
 
     /// Returns whether the guest's table has stopped waiting for one, and may now lack another.
@@ -280,15 +306,7 @@ impl Import {
             self.release_ended(parent, given, cx);
             return true;
         }
-        let given = |source: &Source| {
-            let answer = source.answer().filter(|_| source.ask().wants.parent == Some(parent))?;
-            // A table without a name counts only if it is that of the binding before.
-            let is_last = |it: Stay| previous.is_some_and(|last| it.generation >= last.generation);
-            let handover = answer.handover.filter(|_| answer.stay.is_none_or(is_last));
-            (answer.host? == parent.host || parent.run == UNNAMED).then_some(handover)
-        };
-        let mut all = self.sources.iter().enumerate();
-        if let Some((at, given)) = all.find_map(|(at, source)| Some((at, given(source)?))) {
+        if let Some((at, given)) = self.giver(previous, cx) {
             let source = &mut self.sources[at];
             source.forget_answer();
             cx.host.flows.reserve(source.flows().len());
@@ -297,6 +315,9 @@ impl Import {
             }
             // All that are the parent's come again now.
             if given.is_some() && cx.ownership().lineage().own != RunTag::of(parent.run) {
+                if let Some(since) = self.merged_at.take() {
+                    handover::keep_progress(parent.run, since, cx);
+                }
                 handover::disown(parent.run, cx);
             }
             let is_all = given.is_some_and(|it| it.past.lacks.is_none());

@@ -39,20 +39,40 @@ pub struct Source {
     answer: Option<Holding>,
     pull_at: Time,
     retry: Millis,
+    /// How long the last whole burst of a round with several took to come, from its pull.
+    burst_time: Millis,
     /// By their slots in its host's table.
     flows: TableCopy,
-    /// Its host's cursor at the start of the last complete round.
-    copied: Option<Cursor>,
+    copied: Option<Copied>,
     round: Option<Round>,
+}
+
+/// The copy has the slots below `end` as they were at that cursor, or later.
+#[derive(Clone, Copy, Debug)]
+struct Copied {
+    cursor: Cursor,
+    end: Slot,
 }
 
 #[derive(Debug)]
 struct Round {
+    /// That of its first pull. A later one adds the milliseconds since, so each chunk says when it was asked for.
     id: u64,
+    first_pull: Time,
+    /// When a burst last ended and had the next one pulled.
+    last_pause: Time,
     /// The slots that no chunk has covered yet.
     missing: Vec<Range<Slot>>,
     /// The earliest cursor in its chunks.
     began: Option<Cursor>,
+}
+
+impl Round {
+    /// When the pull was sent that a chunk answers. `None` if that was of another round.
+    fn asked_at(&self, chunk: &Chunk) -> Option<Time> {
+        let after = u32::try_from(chunk.round.wrapping_sub(self.id)).ok()?;
+        Some(self.first_pull + Millis(after.into()))
+    }
 }
 
 impl Source {
@@ -64,6 +84,7 @@ impl Source {
             answer: None,
             pull_at: Time::ZERO,
             retry: FIRST_RETRY,
+            burst_time: Millis::ZERO,
             flows: TableCopy::default(),
             copied: None,
             round: None,
@@ -94,12 +115,14 @@ impl Source {
     /// No answer to an earlier question counts for another. The copy only shortens the next round.
     pub fn set_ask(&mut self, ask: Ask, now: Time) {
         if std::mem::replace(&mut self.ask, ask) != ask {
-            // Chunks of a round that was cut short have made the copy newer than its cursor, or another table's.
-            self.copied.take_if(|copied| {
-                let began = self.round.as_ref().and_then(|round| round.began);
-                began.is_some_and(|it| it.sync_epoch != copied.sync_epoch)
-            });
-            (self.round, self.answer, self.pull_at, self.retry) = (None, None, now, FIRST_RETRY);
+            // A round that is cut short counts as far as it has come. Its chunks may be of another table than the last round's.
+            if let Some(Round { began: Some(cursor), missing, .. }) = self.round.take() {
+                let end = missing.first().map_or(0, |gap| gap.start);
+                let is_better =
+                    |it: &Copied| it.cursor.sync_epoch == cursor.sync_epoch && it.end > end;
+                self.copied = self.copied.filter(is_better).or(Some(Copied { cursor, end }));
+            }
+            (self.answer, self.pull_at, self.retry) = (None, now, FIRST_RETRY);
         }
     }
 
@@ -117,16 +140,26 @@ impl Source {
         if now < self.pull_at {
             return None;
         }
-        (self.pull_at, self.retry) = (now + self.retry, (self.retry * 2).min(longest_retry));
-        let all =
-            || Round { id, missing: Vec::from_iter(std::iter::once(0..Slot::MAX)), began: None };
-        let round = self.round.get_or_insert_with(all);
+        // A repeat costs a whole burst, so it waits until that is overdue.
+        self.pull_at = now + self.retry + self.burst_time.min(longest_retry);
+        self.retry = (self.retry * 2).min(longest_retry);
+        let round = self.round.get_or_insert_with(|| Round {
+            id,
+            first_pull: now,
+            last_pause: now,
+            missing: Vec::from_iter(std::iter::once(0..Slot::MAX)),
+            began: None,
+        });
+        // One pull has one cursor, so the slots that have been copied before are asked for by themselves.
+        let copied = self.copied.filter(|it| round.missing.iter().any(|gap| gap.start < it.end));
+        let end = copied.map_or(Slot::MAX, |it| it.end);
+        let gaps = round.missing.iter().map(|gap| gap.start..gap.end.min(end));
         Some(Pull {
             asker,
             freeze: self.ask.freeze,
-            round: round.id,
-            since: self.copied,
-            slots: round.missing.iter().take(MAX_GAPS).cloned().collect(),
+            round: round.id.wrapping_add(now.since(round.first_pull).0),
+            since: copied.map(|it| it.cursor),
+            slots: gaps.filter(|gap| !gap.is_empty()).take(MAX_GAPS).collect(),
             wants: Some(self.ask.wants),
         })
     }
@@ -136,7 +169,9 @@ impl Source {
         let Some(round) = &self.round else { return false };
         let overlaps =
             |gap: &Range<Slot>| gap.start.max(chunk.slots.start) < gap.end.min(chunk.slots.end);
-        self.host.id == from && round.id == chunk.round && round.missing.iter().any(overlaps)
+        self.host.id == from
+            && round.asked_at(chunk).is_some()
+            && round.missing.iter().any(overlaps)
     }
 
     /// Takes in a chunk that it [awaits](Self::awaits).
@@ -183,12 +218,16 @@ impl Source {
         let began =
             round.began.filter(|began| began.time <= chunk.cursor.time).unwrap_or(chunk.cursor);
         round.began = Some(began);
-        let is_complete = round.missing.is_empty();
         self.retry = FIRST_RETRY;
-        self.pull_at = if chunk.pause { now } else { now + FIRST_RETRY };
-        if is_complete {
-            (self.round, self.copied, self.pull_at) = (None, Some(began), now + SLOW_RETRY);
-            self.answer = Some(chunk.holding);
+        if round.missing.is_empty() {
+            self.copied = Some(Copied { cursor: began, end: Slot::MAX });
+            (self.round, self.answer, self.pull_at) = (None, Some(chunk.holding), now + SLOW_RETRY);
+        // If the answer to a repeat had the next burst pulled too, every later one would come twice.
+        } else if let Some(asked_at) = round.asked_at(chunk).filter(|&it| it >= round.last_pause) {
+            self.pull_at = now + FIRST_RETRY;
+            if chunk.pause {
+                (round.last_pause, self.pull_at, self.burst_time) = (now, now, now.since(asked_at));
+            }
         }
     }
 }
@@ -197,24 +236,82 @@ impl Source {
 mod tests {
     use std::collections::BTreeMap;
 
+    use meshgate_model::SplitMix;
+    use meshgate_wire::packet::FlowKey;
+
     use super::*;
     use crate::{
         FlowMemory, PersistentMemory,
-        conntrack::{FlowTable, NUMBERS, numbered},
+        conntrack::{Flow, FlowTable, NUMBERS, numbered},
         ports::migration::chunks,
     };
 
+    fn empty_table() -> FlowTable {
+        let memory = |bytes| PersistentMemory::Heap(FlowMemory::heap_words(bytes));
+        FlowTable::open(FlowMemory { table: memory(8 << 10), guard: memory(64 << 10) }, 0)
+    }
+
+    fn by_tuple(flows: impl Iterator<Item = Flow>) -> BTreeMap<FlowKey, Flow> {
+        flows.map(|flow| (flow.original, flow)).collect()
+    }
+
+    #[test]
+    fn a_final_round_gives_the_whole_table_however_earlier_ones_were_cut_short() {
+        let asker = HostRef { id: HostId(1), tunnel: ([1; 4], 1).into() };
+        for seed in 0..2_000 {
+            let (mut old, mut source, mut dice) =
+                (empty_table(), Source::new(asker), SplitMix::new(seed));
+            let mut draw = |count: u64| dice.next_u64() % count;
+            let (mut now, mut sync_epoch, mut flying) = (Time(1 << 20), 0, Vec::<Chunk>::new());
+            (0..NUMBERS).for_each(|it| old.open_flow(&numbered(it, now), now).unwrap());
+            now += Millis(1_000);
+            let frozen_from = draw(20);
+            for step in 0.. {
+                now += Millis(20);
+                if step < frozen_from {
+                    let flow = numbered(draw(NUMBERS.into()) as u16, now);
+                    old.remove_where(|it| it.original == flow.original);
+                    if draw(2) == 0 {
+                        old.open_flow(&flow, now).unwrap();
+                    }
+                    // As an import does, this adds a flow with a time in the past.
+                    if draw(8) == 0 {
+                        let flow = numbered(
+                            draw(NUMBERS.into()) as u16,
+                            now.saturating_sub(Millis(2_000)),
+                        );
+                        old.open_flow(&flow, now).unwrap();
+                        sync_epoch += 1;
+                    }
+                }
+                if step == frozen_from || step < frozen_from && draw(2) == 0 {
+                    source.set_ask(Ask { freeze: Some(Generation(step)), ..Ask::default() }, now);
+                }
+                if let Some(pull) = source.pull(asker, step << 32, Millis(10), now) {
+                    let (cursor, from) = (Cursor { sync_epoch, time: now }, |at| old.iter_from(at));
+                    flying.extend(chunks(&pull, Holding::default(), |_| true, from, cursor));
+                }
+                // A chunk comes now, later or never.
+                for chunk in Vec::from_iter(flying.extract_if(.., |_| draw(4) > 0)) {
+                    if draw(4) > 0 && source.awaits(asker.id, &chunk) {
+                        // Its flows' ages count from when it was sent.
+                        source.receive(&chunk, PortIndex(0), chunk.cursor.time);
+                    }
+                }
+                if step >= frozen_from && source.answer().is_some() {
+                    break;
+                }
+            }
+            assert_eq!(
+                by_tuple(source.flows().iter()),
+                by_tuple(old.of(PortIndex(0), now)),
+                "{seed}"
+            );
+        }
+    }
+
     #[test]
     fn flows_of_both_families_migrate_and_are_not_sent_again_unless_they_change() {
-        let empty_table = || {
-            let memory = |bytes| PersistentMemory::Heap(FlowMemory::heap_words(bytes));
-            FlowTable::open(FlowMemory { table: memory(8 << 10), guard: memory(64 << 10) }, 0)
-        };
-        let flows_of = |table: &FlowTable| {
-            BTreeMap::from_iter(
-                table.of(PortIndex(0), Time::ZERO).map(|flow| (flow.original, flow)),
-            )
-        };
         let mut old = empty_table();
         let (asker, mut now) =
             (HostRef { id: HostId(1), tunnel: ([1; 4], 1).into() }, Time(1 << 20));
@@ -235,8 +332,7 @@ mod tests {
                 source.receive(&chunk, PortIndex(0), now);
                 sizes.push(bytes.len());
             }
-            let copied = source.flows().iter().map(|flow| (flow.original, flow));
-            assert_eq!(BTreeMap::from_iter(copied), flows_of(old));
+            assert_eq!(by_tuple(source.flows().iter()), by_tuple(old.of(PortIndex(0), Time::ZERO)));
             sizes
         };
         for number in 0..NUMBERS {

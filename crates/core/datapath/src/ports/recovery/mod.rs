@@ -35,11 +35,6 @@ impl Recovery {
         self.queries.as_ref()?.only_missing(now)
     }
 
-    /// Whether the table has the flows that the living gateways know of.
-    pub fn has_heard_the_living(&self) -> bool {
-        self.queries.as_ref().is_some_and(|it| it.has_heard_the_living())
-    }
-
     /// The gateways that have yet to report, and whether a report has a gap.
     pub fn obstacles(&self, now: Time) -> (Vec<HostId>, bool) {
         self.queries.as_ref().map(|queries| queries.obstacles(now)).unwrap_or_default()

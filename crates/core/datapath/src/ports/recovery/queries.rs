@@ -16,9 +16,6 @@ use crate::{
 const FIRST_RETRY: Millis = Millis(20);
 const LAST_RETRY: Millis = Millis(1_000);
 
-/// A gateway that has not reported in this time may be dead.
-const PATIENCE: Millis = Millis(250);
-
 /// The most reported flows that are kept until the other gateways have answered.
 const MAX_REPORTED: usize = 262_144;
 
@@ -42,8 +39,6 @@ pub struct Queries {
     reported: Vec<(Translation, Time)>,
     /// A gateway has ended its report since the last look for flows that need no other.
     has_news: bool,
-    /// When the gateways have had their time to report. Zero once a poll has found that over.
-    patient_until: Time,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Time,
     /// `None` until the agreed flows have been taken.
@@ -68,26 +63,22 @@ impl Queries {
             gateways: BTreeMap::new(),
             reported: Vec::new(),
             has_news: false,
-            patient_until: Time::NEVER,
             incomplete_until: Time::ZERO,
             disputed: None,
         }
     }
 
-    /// Sends the queries that are due. Repeats wait for [their turn](super::Turns), and so does what nothing waits for.
+    /// Sends the queries that are due. They wait for [their turn](super::Turns), but for the first about handshakes,
+    /// whose answer must come before the term.
     pub fn poll(&mut self, cx: &mut Context) {
         let (fleet, now) = (cx.host.gateways, cx.host.now);
         if !fleet.keys().eq(self.gateways.keys()) {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
-            self.patient_until = now + PATIENCE;
-        }
-        if now >= self.patient_until || self.is_answered() {
-            self.patient_until = Time::ZERO;
         }
         let Asker { life, term, generation, scope, .. } = self.asker;
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
-            let is_urgent = gateway.retry == Millis::ZERO && scope != Scope::EarlierLives;
+            let is_urgent = gateway.retry == Millis::ZERO && scope == Scope::Handshakes;
             if !gateway.is_done
                 && now >= gateway.query_at
                 && (is_urgent || cx.host.turns.take(id, cx.index, now))
@@ -112,7 +103,6 @@ impl Queries {
     pub fn due(&self, now: Time) -> Time {
         let queries = self.gateways.values().filter(|it| !it.is_done).map(|it| it.query_at);
         let timeouts = [
-            self.patient_until,
             self.incomplete_until,
             self.disputed.as_ref().map_or(Time::ZERO, DisputedTuples::over_at),
         ];
@@ -175,12 +165,6 @@ impl Queries {
     /// Whether every gateway has reported, without a gap.
     pub fn is_complete(&self, now: Time) -> bool {
         self.is_answered() && now >= self.incomplete_until
-    }
-
-    /// Whether half of the gateways have reported, and the others have had their time. That is so without any one zone.
-    pub fn has_heard_the_living(&self) -> bool {
-        let done = self.gateways.values().filter(|it| it.is_done).count();
-        self.patient_until == Time::ZERO && 2 * done >= self.gateways.len()
     }
 
     /// The gateways that have yet to report, and whether a report has a gap.

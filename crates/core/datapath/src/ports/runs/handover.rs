@@ -4,8 +4,11 @@ use meshgate_wire::{packet::protocol, peer::Handover};
 
 use crate::{
     Counter,
-    conntrack::{Coverage, Flow, NatTable, Origin, Past, PastRules, PortIndex, RunTag, UNNAMED},
+    conntrack::{
+        Coverage, Flow, Found, NatTable, Origin, Past, PastRules, PortIndex, RunTag, UNNAMED,
+    },
     ports::effects::{Context, Effect},
+    time::Time,
     timeouts::WHOLE_AFTER,
 };
 
@@ -131,6 +134,19 @@ pub fn succeed(run: u64, cx: &mut Context) {
     let own = cx.ownership().lineage().own;
     cx.host.flows.retag_all(cx.index, RunTag::of(run), own);
     cx.invalidate_copies();
+}
+
+/// That run's TCP flows become the latest run's if they have changed here since then. Its own copies lack that, and a SYN-ACK does not come again.
+pub fn keep_progress(run: u64, since: Time, cx: &mut Context) {
+    let has_gone_on = |Found { flow, .. }: &Found| {
+        (flow.run, flow.protocol()) == (RunTag::of(run), protocol::TCP)
+            && flow.changed >= since
+            && !flow.belongs_to_run()
+    };
+    let own = cx.ownership().lineage().own;
+    for found in Vec::from_iter(cx.host.flows.of_from(cx.index, 0).filter(has_gone_on)) {
+        cx.host.flows.retag(&found, own);
+    }
 }
 
 /// The port's flows with that run's tag are not known to be its.

@@ -699,6 +699,29 @@ fn a_new_route_for_an_outside_clients_address_refuses_only_its_new_connections()
     }
 }
 
+/// Each gateway sends one segment to the member that it remembers, so that member's host sees it repeated.
+#[test]
+fn a_client_on_the_outside_is_not_reset_by_the_member_that_a_gateway_guesses() {
+    let mut site = Site::new(false, 2);
+    let open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    let &(_, vm) = site.members.iter().find(|it| open.server == it.1.into()).unwrap();
+    let use_only = |world: &mut World, only| {
+        world.gateways.iter_mut().enumerate().for_each(|(at, it)| it.is_dead = at != only);
+    };
+    for gateway in [0, 1] {
+        use_only(&mut site.world, gateway);
+        assert!(site.world.client_speaks(&open));
+    }
+    site.world.restart(site.world.cloud.runs_on[&vm], Disk::Empty);
+    site.world.discover(vm);
+    site.world.wait(1_000);
+    for gateway in [0, 1] {
+        use_only(&mut site.world, gateway);
+        assert!(!crate::resets::is_reset(&mut site.world, Party::Outside, &open.request));
+    }
+    assert_eq!(site.world.count("resets_sent"), 0);
+}
+
 #[test]
 fn a_client_is_reset_when_its_member_has_lost_the_connection_or_is_deleted() {
     for is_deleted in [false, true] {

@@ -303,6 +303,10 @@ impl Role for HostShell {
         self.host.is_overdue(arrival, is_new)
     }
 
+    fn refuses_to_queue_new(&self, tenant: TenantId, arrival: Arrival) -> bool {
+        self.host.refuses_to_queue_new(tenant, arrival)
+    }
+
     fn load(&mut self) -> &mut Load {
         self.host.load()
     }
