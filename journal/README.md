@@ -3,7 +3,34 @@
 One entry for each key decision: the problem, the options with their numbers, and what went wrong. And one for each [bug](bugs/README.md).
 Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
 
-## Decisions
+## Start here
+
+These twenty entries explain most of the design, in an order in which they can be read.
+
+| | entry | what it settles |
+|---|---|---|
+| 1 | [starting-design](starting-design.md) | What was planned, and what was built instead. |
+| 2 | [store-choice](store-choice.md) | Why etcd holds the config, and why relays stand between it and the hosts. |
+| 3 | [writes](writes.md) | How a write needs one transaction, no read and no leader among the API servers. |
+| 4 | [distribution](distribution.md) | Why every host of a tenant is sent all of it. |
+| 5 | [nat](nat.md) | Why NAT happens on the VM's host, so that gateways can come and go. |
+| 6 | [flow-table](flow-table.md) | How connections survive an agent's crash. |
+| 7 | [nat-state](nat-state.md) | How translations follow a VM that moves. |
+| 8 | [encryption](encryption.md) | How each pair of hosts gets keys, and what a stolen host can do. |
+| 9 | [keeper](keeper.md) | Why a store member with an old disk must not vote. |
+| 10 | [three-rules](three-rules.md) | Why a rebooted machine waits. |
+| 11 | [power-cut](power-cut.md) | How VMs talk again while a store member stays dead. |
+| 12 | [stale-hosts](stale-hosts.md) | The one rule that replaced the verdicts for stale peers. |
+| 13 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, and what stands in the way of each target. |
+| 14 | [the-limit](the-limit.md) | How the least possible time of a change is counted. |
+| 15 | [active-for-each-port](active-for-each-port.md) | Why a boot waits only for the machines that it needs. |
+| 16 | [stalls](stalls.md) | Why a machine that could not run is not overloaded. |
+| 17 | [bursts](bursts.md) | What it took to accept 20,000 ports in ten seconds. |
+| 18 | [verdict-cache](verdict-cache.md) | How workers reuse a verdict, and what voids it. |
+| 19 | [simulator](simulator.md) | How the real code runs under seeded faults. |
+| 20 | [promise-checks](promise-checks.md) | What the checks from outside found. |
+
+## Every decision
 
 **Foundations**
 
@@ -44,6 +71,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [power-cut](power-cut.md): why writes wait for a dead store member, and how VMs talk meanwhile.
 - [asking-in-turns](asking-in-turns.md): 400,000 boots that jammed the gateways with their questions.
 - [floods](floods.md): a flood at one address, and a surge that still breaks connections.
+- [surge](surge.md): where a surge breaks open connections.
 - [size](size.md): a region's set-up, a write queue that never ended, and starts at a million ports.
 - [packs](packs.md): a large tenant's snapshot, packed once for all who join.
 - [starts](starts.md): starts of relays and API servers at a million ports, and why there is no checkpoint.
@@ -54,6 +82,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [earlier-figures](earlier-figures.md): the benchmark's runs that later ones have replaced.
 - [figures-0.2.0](figures-0.2.0.md): every benchmark, as last run up to that release.
 - [figures-0.3.0](figures-0.3.0.md): the main job's runs since then, the failures too.
+- [figures-0.5.0](figures-0.5.0.md): the release on a quiet machine, beside 0.4.0, the first version, OVN, the kernel and Open vSwitch.
+- [figures-of-features](figures-of-features.md): older figures of IPv6, QoS, load balancers and virtual IPs.
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
 - [active](active.md): whom a booting port waited for up to 0.4.0.
 - [pacing](pacing.md): why rules and routes now go to every host at once.
@@ -108,6 +138,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [tcp-tracking](tcp-tracking.md): believing only exact sequence numbers, without a window.
 - [nat-ports](nat-ports.md): TIME_WAIT, UDP's timers and mapping, DNS without the store, and fragments.
 - [handoff](handoff.md): moving a VM's connections.
+- [busy-move](busy-move.md): why a very busy VM's move took 1.5 s, and why its FINs got no answer.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
 - [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
@@ -161,5 +192,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [review-of-checks-nat](review-of-checks-nat.md): whether the checks grew looser with named runs, and four wrong answers that they had missed.
 - [review-of-checks-reboots](review-of-checks-reboots.md): which fault tests got looser with the rules for reboots, restores and shedding.
+- [release-0.5.0-operators](release-0.5.0-operators.md): the clients, the packages and the guides, tried for the release.
+- [cases](cases.md): regrouping the cases, and those that had gone stale.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
 - [test-names](test-names.md): the tests whose names meant nothing alone, and what they are called now.

@@ -15,7 +15,7 @@ The benchmark had never met this, because its hosts used to see each port being 
 | A budget of questions a second for each host | The right figure depends on the fleet's size and the gateways' speed. |
 | **One question under way from a host to each gateway** | Chosen. The next leaves when that is answered, so the gateways set the pace. A turn without an answer lasts twice as long as the last, up to 1 s. |
 
-A table that has lost state still sends its first question at once, since packets wait for that answer. Only its repeats take turns.
+A table that has lost state sends its first question about unfinished handshakes at once, since that answer must come before its term. All its other questions take turns.
 
 An answer to an earlier turn starts no new one. Otherwise each timeout would leave one more question under way for good. Turns go round the ports in order, so one that is never answered costs the others one turn.
 
@@ -23,5 +23,11 @@ An answer to an earlier turn starts no new one. Otherwise each timeout would lea
 In [the next run of `region`](where-the-time-goes.md#region), hosts sent 7.3 million messages, and the first try rose from 55% to 99%. That run had a quarter more machines for its hosts, the switch, and other changes too.
 
 **What is left.** A VM that has been bound away from a silent host tells every gateway so once a second, for as long as that host stays silent. That is 600 messages in the same test. It does not grow when a gateway is slow.
-The first questions of lost tables take no turns. When a zone came back with empty disks, gateways dropped 840,000 packets as overdue, which is about the number of those questions.
-Turns for them would make a live gateway look silent, and a host [opens DNS flows](zones.md#dns-beside-a-dead-gateway) after 250 ms of that.
+
+## Lost tables
+
+At first a lost table's question about its flows took no turn either. When a zone came back with empty disks, gateways dropped 840,000 packets as overdue, which is about the number of those questions, so they were blamed.
+They now take turns, and a gateway has at most one from each host waiting. In the test with 30 lost tables on one host, two silent gateways get 14 at most in 2 s.
+
+**The equal numbers were chance,** since no message is ever dropped as overdue. In a profile, a gateway spent 0.4 s of CPU on 20 s in which thousands of terms were granted and asked about, and no function of ours took 2% of that.
+So whether those questions broke that run's four connections is not known.

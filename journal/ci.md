@@ -17,3 +17,15 @@ But about 420 tests start real processes, more races are likely among them, and 
 **Slower on purpose.** `make smoke` played 17 clouds at once, at a load of over 130. It now plays 11.
 
 The aim of 12 minutes is missed. What stands in the way is that the real-process tests and the smoke run each need a machine with idle cores.
+
+## The cases of leaks and lost data
+
+CI played none of `tests/cases`, whose 770 cases take hours. It now plays the 13 in [`ci.txt`](../tests/cases/ci.txt), after the smoke run and with the same build.
+Each stands for one kind of leak or loss. Most judge only that something forbidden did not arrive, which a slow machine cannot make false. Cases that also count the allowed datagrams, or that allow a change some seconds, were left out.
+The power cut is the exception: it wants writes back within 30 s. Before they went in, all 13 held twice on the `dev` build at load averages of 200 to 300. They took 17 to 42 s each, and 325 s together.
+
+## A rolling restart of gateways lost packets once
+
+`a_drain_and_a_rolling_restart_lose_no_packet` failed on c41d8152, beside compilers that had a higher priority, at a load of 120. It lost 169 of 9,056 datagrams, which fits eight flows for 420 ms.
+One host had dropped 9 as over a second old, so processes stood still for that long. The hosts dropped none of the others, and a border router that was late to leave a gateway would explain them.
+**That is a guess.** Twelve further runs on a busy machine passed, and so did four in which a gateway was stopped for 420 ms during the restarts. The test was not changed.

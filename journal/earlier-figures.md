@@ -165,3 +165,113 @@ Before the 40 runs at c073688, two rounds of the same 40 failed three times. `re
 |---|---|---|---|---|---|
 | 6e83b27, with idle cores polling | 20,000, shortened | 94 and 46, on two machines | 40: **missed** | 843, 739 | passed |
 | the same | 50,000, shortened | 214 | 80: **missed** | 490 | passed |
+
+# From the manual, before 0.5.0 was measured
+
+## 4,000 hosts on one machine
+
+```sh
+make build
+sudo bin/meshgate bench workloads/corvale.toml --set traffic.connections_per_s=20000 --out /tmp/run
+```
+
+The machine is a virtual one with 32 EPYC cores, and runs nothing else. It cannot carry Corvale's full rate. The benchmark gives the hosts
+[cores of their own](../workloads/FORMAT.md#scheduling), which shortens the tail. Times are in milliseconds.
+
+These are three runs of df0affb7 on new seeds, with the plain agent of `make programs`. All passed. The first ran while the machine was disturbed.
+`corvale-churn` had 1,000 hosts, 2,000 connections a second, `--threads 6` and no burst.
+
+| | p50 | p99 | CPU per connection, µs | target |
+|---|---|---|---|---|
+| `corvale`, 20,000 a second | 14; 10; 9.2 | 138; 88; 79 | 1,191; 1,100; 1,083 | 600 µs: **missed** |
+| `corvale-churn` | 62; 38; 55 | 286; 200; 303 | | a p99 of 100: **missed** |
+
+The other workloads were last timed for 0.3.0. Each row's commit ran alternately with 0.2.0 on the same new seeds, and each figure is one run. F marks a run that failed. A row is the p99 time to effect, unless it says otherwise.
+
+| | 0.2.0 (70bddfae) | 0.3.0 | its commit | target | floor |
+|---|---|---|---|---|---|
+| `corvale`, 20,000 a second | 982 F; 262 F; 255 | 46; 37; 37 | 68a820b1 | 30: **missed** | 20 |
+| its first try, % | 98.25; 99.44; 99.76 | 100; 100; 100 | 68a820b1 | 99.99: met | |
+| its CPU per connection, µs | 1,117; 850; 856 | 854; 761; 751 | 68a820b1 | 450: **missed** | 262 for the hosts alone |
+| `corvale`, 50,000 a second | 2,401 F | 116 | 68a820b1 | 50: **missed** | 20; bare hosts use 9.7 of their 20 cores |
+| the same, on another such machine | 2,605 F; 2,368 F; 374 F | 221; 189; 183 | 46014c22 | 50: **missed** | |
+| `corvale`, 100,000 a second | 23,005 F | 627 | 46014c22 | 120: **missed** | 20; bare hosts use 17 cores |
+| `corvale-failover`, 20,000 a second | 638; 518; 421 F | 360; 506; 321 | 68a820b1 | 150: **missed** | a frozen leader is given 275 |
+| its slowest change after a death | 613; 668; 410 | 314; 320; 234 | 68a820b1 | 300: **missed** in two runs | not measured |
+| its slowest change after a freeze | 853; 636; 2,162 | 566; 1,503; 464 | 68a820b1 | 600: **missed** in one run | 275 |
+| its hosts' cores | 18.2; 16.7; 16.0 | 15.1; 14.1; 13.8 | 68a820b1 | 11: **missed** | 5.2 for the connections alone |
+| `corvale-faults`, 20,000 a second | invalid | valid, no violation | 46014c22 | the same: met in its one run | |
+| `boot-storm`: 1,000 boots at once | 775 F; 603 F; 664 F | 491; 560; 535 | 68a820b1 | 200: **missed** | about 200, by arithmetic |
+| a gateway's MiB at the end of a run | 109 to 116 | 79 to 83 | 68a820b1 | 50: **missed** | 64 as today's records |
+| an API server's MiB | 519 to 691 | 525 to 642 | 68a820b1 | 300: **missed** | 275 are live |
+| 40,000 subscribers: the median edit | not run | 50, and the slowest 61 | 46014c22 | 50: met only at the median | 38, by arithmetic |
+| their 32 relays start and serve all | not run | 46 s; one alone loads in 2.6 s | 46014c22 | 5 s: **missed** | not measured |
+
+The slowest change after a freeze leaves out calls to a frozen API server. The benchmark's client gives those up only after 800 ms, so they **miss that target** too.
+The 1,503 ms came after half of the control plane froze. They were not traced, but fit [a bug of 0.3.0](bugs/0.3.0/K61-third-frozen-relay.md).
+
+**The floors** of `corvale` come from processes that do no work, on such a machine. The example `wake_floor` takes 16 to 18 ms to wake 4,000 over TCP, and a write takes 4 more.
+In `bare_hosts` they only pass packets on. [The journal](figures-0.3.0.md#beside-020) has the other floors' sources, and the seeds.
+**No floor explains the size of any miss.** From 50,000 a second, and in `corvale-failover`, the hosts' cores are over 70% busy, and each step of a change waits for one.
+
+**That table's figures are of 0.3.0.** Release 0.4.0 [needs more CPU for a connection](bugs/0.3.0/what-the-fixes-cost.md#the-last-fixes).
+
+**Two runs of slightly earlier commits failed,** one of `boot-storm` and one of `corvale-failover`. Connections went [unanswered for seconds](../docs/known-issues.md#seconds-of-silence-on-a-crowded-machine), and the cause is not known.
+
+On that machine `make demo` takes 89 to 97 s from a fresh checkout of e7261ae7.
+
+## Beside OVN
+
+OVN 25.03 had three Raft members for each database, and a network namespace for each host. Both systems ran on one 32-core machine, one after the other, without traffic.
+Each change is to a tenant that is on nearly all hosts. Times are in milliseconds.
+
+| | OVN, 100 hosts | Meshgate, 100 | OVN, 200 | Meshgate, 200 |
+|---|---|---|---|---|
+| route | 169 to 177 | 7.9, 11 | 306 to 341 | 8.9, 36 |
+| rule | 117 to 126 | 6.6, 8.2 | 226 to 236 | 8.4, 34 |
+| new port | 136 to 484 | 10, 14 | 514 to 902 | 11, 43 |
+| move | 482 to 659 | 4.4, 8.5 | 746 to 1,937 | 4.2, 9.2 |
+| memory per host, MiB | 66 | 0.9 | 81 | 1.0 |
+
+OVN's cells are the range of three edits, from its northbound database until the slowest host has installed its flows, so without Neutron. Meshgate's are the median and the longest time to effect at a872504e, with emulated VMs.
+They are from `corvale.toml` at `--scale 0.025` and `0.05`, with `churn.tenant_zipf=20`, and two boots and two route edits a second.
+
+## A real host and gateway
+
+`sudo benchmarks/one-host/ratio.py` runs Linux guests over veth with an MTU of 1,500, and compares Meshgate with the kernel's bridge, VXLAN and conntrack, which do not encrypt.
+Guests, hosts and the gateway share the given cores of a virtual EPYC whose other cores were busy. There is no real NIC. Each cell is the median of three runs of 1 s, as a ratio to the kernel.
+The *ceiling* is the system `wire`: an agent's system calls and cipher, with no decisions. Misses are bold.
+
+| at d9f99727 | 5 cores | ceiling | target | 16 cores | ceiling | target |
+|---|---|---|---|---|---|---|
+| one TCP stream | 0.88 | 1.05 | 0.5 | 1.23: 10.9 Gbit/s | 1.42 | 0.5 |
+| streams from four VMs | 0.34 | 0.57 | 0.25 | 0.77: 30 Gbit/s | 1.07 | 0.5 |
+| new connections | **0.53** | 0.82 | 0.65 | **0.59:** 35,600 a second | 0.62 | 0.8 |
+| a round trip's time | **2.55** | 1.01 | 1.5 | **2.54:** 283 µs | 0.95 | 1.5 |
+| a gateway's streams | 0.38 | 0.60 | 0.2 | 0.81: 31 Gbit/s | 1.06 | 0.5 |
+| a gateway's connections | **0.50** | 0.82 | 0.6 | **0.46:** 25,000 a second | 0.55 | 0.8 |
+
+**Six of the twelve targets are missed,** and only the two for connections on 16 cores lie above their ceilings.
+The ratios depend on the machine: [on a Xeon](the-lock.md#the-result) the kernel was twice as fast, four streams got 0.47, and a round trip 1.6.
+
+A veth passes 64 KiB at once. With the underlay cut to its MTU in software (`loss=0`), on 5 cores of which the hypervisor took up to 0.7, or 1.8 in the last row:
+
+| Gbit/s, at 46014c22 | Meshgate | ceiling | kernel |
+|---|---|---|---|
+| one TCP stream | 2.5 | 2.4 | 2.6 |
+| streams from four VMs | 4.6 | 5.1 | 2.4 |
+| a gateway's streams | 4.1 | 5.4 | 2.3 |
+| one stream at 1% loss | 1.25 | | 1.20 |
+
+Open vSwitch in user space, on 16 cores of the Xeon, got 0.05 of the kernel's rate for one stream, 0.02 for four and 0.11 for connections. Its round trip took 7.8 times as long.
+It had one thread for each host, without DPDK or AF_XDP. For each core that it used it opened 5,800 connections a second, and Meshgate 3,200 (0513f65f).
+
+## A shared network
+
+`benchmarks/shared-network.py --hosts 1000` puts 20 VMs of each project on one [shared network](../docs/sharing.md), and sends no packets. This is one run of the `dev` build, on 16 cores of a virtual Xeon whose others were busy.
+The times in ms are a member's medians. For the last two columns, 32 callers add and delete the rules of different projects.
+
+| VMs | projects | new port | list of ports | deleted rule | rule changes a second | longest time until every agent has a deletion |
+|---|---|---|---|---|---|---|
+| 1,000 | 50 | 3.2 ms | 1.5 ms | 3.5 ms | 2,097 | 0.44 s |
+| 40,000 | 2,000 | 4.1 ms | 2.0 ms | 4.4 ms | 1,969 | 0.54 s |

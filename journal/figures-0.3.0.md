@@ -39,7 +39,7 @@ Each was on a fresh 32-core machine with 4,000 hosts, alternately. The cells are
 
 ## Beside 0.2.0
 
-These are the details of [the table](../docs/performance.md#4000-hosts-on-one-machine). Each machine first touched 80 GiB of its memory, and no run was discarded.
+These are the details of [the table](earlier-figures.md#4000-hosts-on-one-machine). Each machine first touched 80 GiB of its memory, and no run was discarded.
 
 **At 68a820b1** every run passed, and no run of either build lost over 0.2 cores to the hypervisor. There was time for only one pair at 50,000 a second.
 

@@ -47,3 +47,28 @@ A model that had read no product source followed the tutorial, and the pages for
 One path failed. A cloud that was installed by hand, and given an issuer later, could not replace a control machine: the issuer could not read `users.toml`.
 Emptying the store and changing to packages had no commands, and the link for new units led to a command that overwrites `meshgate.env`.
 `tests/packages/run` now takes those commands from the pages.
+
+## The manual of 0.5.0
+
+A model that had seen no product source read README.md, ARCHITECTURE.md, CONTRIBUTING.md, the glossary and the code's paths. It wrote down 16 answers, and then compared them with the code.
+It had seen this entry's older sections and the pages on the promises by then. It opened the packets' and the resource's files. For the write it only checked that each file named exists, so those six answers rest on the manual.
+
+| question | its answer | by the code |
+|---|---|---|
+| A write | Any API server queues it by tenant, and decides a batch on its own copy. One transaction saves that if the tenant's version still stands. Relays send it to that tenant's hosts. An agent checks for a gap, logs it and applies it, and open flows are judged again. A port is `ACTIVE` once its host and its gateways have confirmed. | Nothing read contradicts it. |
+| A packet between two VMs | The sender's host checks the source, routes the whole way and applies the egress rules, without changing anything. It stores the flow, and then sends. The receiver's host decrypts, refuses a second copy, applies the ingress rules and stores its own flow. | Right. |
+| Who chooses the NAT port | The executor, since "a packet for the outside is translated in step 3". | **Wrong.** The pipeline chooses it, and the executor stores it and rewrites the packet. |
+| What a gateway does | It "only checks" who owns the public port, and keeps nothing. | **Wrong.** It also checks the destination, refuses a host that the VM has left, and records datagrams' translations. |
+| Which gateway | One for each flow, by a hash. That was a guess. | **Wrong.** A host uses one at a time for all its flows. |
+| The way back | The gateway finds the VM by its range, and the host translates. | Right, but pieced together from two sentences. |
+| A new resource | The 13 files of the table, with a new format unless the newest is unreleased, and with the lines that the table prints. | The places exist. **Row 4 would not have compiled,** since it lacked the row's number and semicolon. No resource was added, so the other rows were not tried. |
+
+So 12 answers stood. Three of the four mistakes were about the outside, whose way was one cell of a table. It now has five steps of its own in the code's paths.
+
+The glossary was the other obstacle:
+
+- It lacked the words in which the architecture tells a packet's way: *datapath*, *pipeline*, *stage*, *verdict*, *executor*, *worker*, *turn* and *burst*. It also lacked *guest*, *control plane*, *placement*, *object*, *revocation*, *director* and *mutant*.
+- It gave one meaning of words that the pages use in two or more: *supervisor*, *proxy*, *batch*, *share* and *lane*. It gave none of *claim*, which has four, nor of *lease*, *stream* and *port*, which have two each.
+- Its section on configuration began with *floor*, which needs *tenant* and *version*.
+
+All are in it now. "Cut off" still means both a partition and a host below the floor, and *record* and *table* still have several meanings. Only renaming would mend those.

@@ -59,7 +59,7 @@ A member's connection keeps the shorter time, because it would otherwise hold a 
 
 ## A surge on a shared core
 
-**This target is missed.** 202 agents share one core equally, and get ten times their 2,000 connections a second for 12 s.
+**This target is missed.** [A later trace](surge.md) found why. 202 agents share one core equally, and get ten times their 2,000 connections a second for 12 s.
 
 | | open connections broke |
 |---|---|

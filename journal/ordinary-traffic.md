@@ -1,6 +1,6 @@
 # What guests do on Linux or Neutron
 
-We played cases after other systems' public bug reports, which are now in `tests/cases/ordinary`. [Lost connections](lost-connections.md) have their own entry.
+We played cases after other systems' public bug reports, which are now `OL1` to `OL11` in `tests/cases`. [Lost connections](lost-connections.md) have their own entry.
 
 ## One public address for each VM
 

@@ -97,5 +97,9 @@ A member waits 1 s before it offers a copy. It reads the copy in ranges, since a
   And a deposed leader's unconfirmed writes took its revision past the witnesses', although it lacked a confirmed deletion. The model had excused that, since it too compares only lengths.
   A first fix compared each tenant's version as well (390f27f8). That left the case in which both sets of writes were the same tenant's: a deleted rule came back, and `give-up` lost the deletion.
   Refusing a tail that only one member has would have been simpler, but a lagging member makes that the usual case. So each batch with a change now names the term of Raft that the store had applied, and agents keep that on disk.
-  An applied term is on a majority of logs, so an intact majority's most advanced log never ends in an earlier one. The comparison of versions is deleted. The model still compares only lengths.
+  An applied term is on a majority of logs, so an intact majority's most advanced log never ends in an earlier one. The comparison of versions is deleted.
+  The model now compares terms too, and requires that the copy holds what a witness has had from the running store. Without the term it finds this bug with logs of two entries.
+- The first form of that requirement covered all that a witness's disk holds, and the model refuted it in ten steps. An interim copy names no term. So an agent that has a confirmed write only from such a copy
+  cannot tell it from a deposed leader's log of the same length, after a second cut with an old disk. With the copy's term on the agents' disks, a search with two entries found no such history. That is not built.
+  A witness also cannot tell one unconfirmed tail from another, if the member that pinned the first comes back on an old disk.
 - At first a gateway with an empty disk did not count as heard. A cloud whose gateways keep no config would have stayed dark, waiting for evidence that does not exist.

@@ -32,3 +32,8 @@ A stale profile costs only speed. The compiler warns of each function that has c
 
 - The lab kills its agents, so they must count in a mapped file. `llvm-profdata` calls such a file truncated unless value profiling is off.
 - mold 1.10 links a static agent that crashes at its start. Rust's own linker does not.
+
+## The profile of 0.5.0
+
+It was recorded on b2d49ac1, in a plain checkout. One fix of moves came after that. The first recording ran beside a compiler, and its three emulated runs were overloaded, which would have made the code for shedding look hot. It was thrown away.
+For the second, the agents had priority on 21 cores, and all three runs passed. Other work still ran on that machine. The profile's gain was not measured again.

@@ -765,7 +765,7 @@ Somebody who wrote none of these changes read them, and ran none of them. This t
 | change | what now passes | verdict |
 |---|---|---|
 | The simulator lets [a server's held packet](bugs/0.4.0/a-held-answer-and-a-later-rule.md) pass by an earlier version. | A packet that was allowed after its host had read it, if its client is on that host. | Justified. Rows 24 and 71 allow 3 s, and between two hosts the same wait already passed. The first version also excused packets that left the host, and was narrowed. No check bounds that wait. |
-| Row 78 and `docs/promises.md` count each DNS query as a connection. The benchmark's short UDP exchanges are now queries. | A live socket gets a second public port after a loss of state, and a late answer may reach another socket of its VM. | **Not justified by the promises as they stood.** Rows 5, 7 and 16 have no exceptions, and [the journal](zones.md) had refused this for that reason. It is a trade that the manual now states. The benchmark's oracle is unchanged. |
+| Row 78 and `docs/promises.md` count each DNS query as a connection. The benchmark's short UDP exchanges are now queries. | A live socket gets a second public port after a loss of state, and a late answer may reach another socket of its VM. | **Not justified by the promises as they stood.** Rows 5, 7 and 16 have no exceptions, and [the journal](zones.md) had refused this for that reason. The benchmark's oracle was unchanged. **All of it has since been [taken back](zones.md#dns-beside-a-dead-gateway).** |
 | The simulator and the benchmark know a host's reset. | Any bare reset that matches no connection of its receiver, even at another tenant's VM. It used to count as corrupt or damaged. | **Looser than is needed.** Both catch a reset of a connection that then goes on, in the benchmark only at the caller. Neither would see one that leaks. They should count a reset as wrong if its receiver has never had that tuple. |
 | `differential.rs` knows an answer by its addresses. | An answer from any port, or from the outside, in a flow whose call the rules allow. | **Looser than is needed.** The manual asks for the same project, a right to the address, and a way to the callee. Only directed tests guard those. [They held on real processes.](bugs/0.4.0/floods-and-ordinary-traffic-from-outside.md) |
 | Row 26 and `no_resets` allow a reset after a host has lost its flows. | A reset after a reboot or a loss of state on any host that either guest has had since the connection opened. | Justified for the guest's host at the time of that fault, since row 7 already drops such a connection. **Looser than is needed** for a host that the guest had left, or came to later. |
@@ -787,3 +787,134 @@ These are as strict as before:
 - **The benchmark** reads the same fields back, from two servers. Its hosts now start after the load, so they no longer follow that load as changes. Only the new `power_cut` event has a new excuse, which is for drops, and has no limit but the run's end.
 
 Row 56, `corvale-zones`, the tests of the verdict cache and the mutants are stricter. `lost-tables.toml` is new, and fails.
+
+## Seed 41001, on a2d41ff2
+
+Somebody who had written none of the code ran the whole check. It took 29 minutes with 7 jobs, at load averages of 130 to 340. Of 166 episodes, 157 passed.
+The six episodes of the upgrade from 0.4.0 passed too. Since `a81af016` the whole check had not been run, and `make smoke` plays only the first 12 s of most episodes.
+
+| episodes | rows | what the record showed | cause | change |
+|---|---|---|---|---|
+| `guide_new_secret` | 10, 28, 64, 96 | Connections were silent for up to 7 s, each until its host got a new certificate. | **The product.** The old certificate reaches no relay and no carrier. So the first revocation puts that host below the floor of the agents that are back. | The guide closes the API, and does the gateways last. The episode is unchanged, and still fails. A second one follows the guide, and passed. It has no shared network, so the gateways' order rests on the documents. |
+| `balancers`, `features_together`, `features_together_as_a_guest` | 4, 9, 170, 210 | A guest's TCP connections to a deleted member were reset. | The check was older than the resets. | Only those may be reset, and `balancers` now demands it. |
+| `runtime_folders_full` | 16, 26 | A connection was reset whose table the episode loses on purpose. | The same. | The episode records that restart as a loss of state. |
+| `members_in_turn`, `paired_faults` | 11, 15 | Lists were answered while the members were cut off from each other, but not from the API server. None was stale. | The check was older than [the read in one round trip](reads.md). | **Looser:** a read may succeed in an outage's first 3 s, if its server reaches most members. It is still judged for staleness. Writes are judged as before. |
+| `paired_faults` | 8, 32 | A gateway sent two packets of a tracer's length to a third host, 0.6 s after that tracer had gone from host to host and arrived. | Probably a bulk stream's repeated segment. That host had such a stream, and the other gateway had just been cut off. The record lacked the ports, so this is not proved. | Hops have their header's ports. One that names no tracer's port is left out. |
+| `full_size_store` | 14, 47 | Five of 1,500 moves got 503, and the restore took over 90 s. | Lack of CPU. The members had about a third of a core each, and took the lead from each other at least seven times in four minutes. | None. It passed when it was played again. |
+| `ports_used_again` | | The checker stood still for 6 s. | Lack of CPU. | None. It was incomplete once more, and passed at a load average of 110. |
+
+The six mended episodes passed with the same seed. [A second reader](#the-tests-that-changed-after-a2d41ff2) has checked these changes.
+
+`damaged_member` had passed without judging row 132, because no read succeeds beside the dead member. It now reads once the member is replaced.
+`no_resets` now excuses a reset only by a loss on a host that has held the connection since its last answer. On the same 166 records, that raised no new alarm.
+The simulator and the benchmark still ignore a reset that matches no connection.
+
+Moves and DNS queries changed after that commit. A build with those changes, which was no clean commit, passed 18 episodes of moves, storms and NAT with seed 41007.
+
+### Fast change
+
+No episode made more than about 20 changes a second. `churn.py` aims at 400, half of them in one tenant. Its ports are in the guests' own networks and groups, and each deletion raises a floor.
+The busy machine allowed about half of that rate, so **400 a second were never held.** No run broke a row.
+
+| episode | seeds | changes a second | in the busiest second | notes |
+|---|---|---|---|---|
+| `churn_storm` | 41002 to 41006 | 207, 216, 229, 198, 257 | 304 to 360 | In the first four, 86 faults, 647 rules with traffic, and 226 boots. A first run, at a load average of 300, made only 58 and was incomplete. |
+| `churn_through_power_cuts` | the same | 112, 97, 165, 91, 302 | 205 to 518 | Under 100 counts as incomplete. The first two figures include the outages, which the count now leaves out. A run before these made 64, and broke row 29 by a mistake in the episode. |
+
+In the second, the store's leader stays dead after the cut, and another member lags. So the last writes are on one living disk. An old disk is left to `power_cut_with_a_dead_member` and to the cases.
+
+### Cached verdicts
+
+The usual load sends every 200 or 250 ms, and a verdict is cached for 250 ms. The judges also sample versions only five times a second. So a verdict that outlived its rule would mostly have passed unseen.
+`cached_verdicts` sends every 20 ms, on hosts with four workers, and counts each packet that was sent after both hosts had the change. It takes away nine things, between two hosts and within one, and then moves both ends.
+
+Five seeds found nothing. No mutant of the cache was built for it. In place of one, each change was made 100 ms after the moment that the episode counts from, and all 18 facts then failed.
+
+### The rows, against those of 0.4.0
+
+| rows | change | verdict |
+|---|---|---|
+| 26 | A connection may be reset once a host has lost its flows. | Weaker, on purpose: such a connection used to hang. |
+| 28 | A host may wait after a pause, stop between projects, and lose a tenant below its floor. | Weaker, on purpose: rows 4 and 71 come first. It is why replacing the secret now costs traffic. |
+| 85, 86 | A flow that a peer has opened may be replaced until its second exchange. | Weaker, on purpose, against floods. Idle TCP lives longer. |
+| 96 | The daily rotation passes an agent that has been absent for a day. | As strict for connected agents. Such an agent talks to no other until it has reached a relay. |
+| 56, 65, 323 | VMs talk again after a power cut. The exceptions for 0.2.0 are gone, with the upgrade from it. | Stronger, or the same. |
+| 78, 143, 320 to 322 | Row 78 has its old words again. The others are reworded. | The same. |
+| 48, 88, 149 | None. | Their pages now name conditions that the rows lack: 2 s after a relay's failure, an interim copy, and a closed API. The rows stay as they are. |
+
+Rows 211 and 330 to 363 are new, 29 in all. The checker judges only 211 and a part of 350 by number.
+
+### The results that this run replaces
+
+| check | commit | result |
+|---|---|---|
+| `make contract`, seed 723661, by somebody who wrote none of it | `a81af016` | **It failed.** Of 167 episodes, with 1,802 faults and 4.7 million packets, 164 passed, and none showed a wrong answer. Two broke rows 17 and 59, since [a lost store waits for every host](../docs/operating/restore.md#a-lost-store-waits-for-every-host), and were not played to their end. In one, [the check was wrong](bugs/0.3.0/checker-out-of-date.md#seed-723661). With seed 7311, `migration_storm_with_gateways` **breaks rows 5, 7 and 16** by [a known bug](../docs/known-issues.md#a-new-public-port-after-3-minutes-of-drops). |
+| `make upgrade` from 0.4.0, seed 3314 | `3223d004` | All 6 episodes passed, with the plain programs of both. |
+
+## The tests that changed after a2d41ff2
+
+A model that had written none of them read each change to the checker, the simulator's checks, the benchmark's verdicts and the cases.
+
+| change | was the old check wrong? | can a breach pass now? |
+|---|---|---|
+| A guest's TCP connection to a deleted member may be reset. | Yes: "Lost connections" and row 350 promise that reset. The tenants' page on load balancers still said that none is sent, and is mended. | Only a reset of those same connections in the moment between their marking and the deletion. Outside clients, and connections that only lose `allowed_cidrs`, still may get none. |
+| `runtime_folders_full` records a restart as a loss of state. | Yes: the agent's page says that a file which is unsaved at a restart is lost. | No. It covers one host and the last restart. The restart before it, with saved tables, is judged as before. |
+| A read may succeed in an outage's first 3 s. | Yes. Row 11 is about writes. A majority that is still in the leader's term has elected no other leader, so such a read is current. | No. The read is still judged for staleness, and fails the check if its server lacks most members. |
+| `no_loops` leaves out hops that name no tracer's port. | Probably. The record that raised the alarm lacked the ports. | Only a loop in which an agent readdresses a tracer to ports that no tracer uses, and delivers it nowhere. A redirect keeps its ports. The offsets match the tunnel's page. In two new records, each of 3,931 hops named a tracer's ports, so none was left out. |
+| `no_resets` asks which host held the connection. | It was too loose. | It is stricter. |
+| Versions are compared within a tenant, and addresses within a subnet. | They assumed one tenant and one network, which the new episodes do not have. | No. The older episodes write those ports to one network of one tenant. |
+| The churn's control counts only seconds with a saved write. | For the power cuts, yes. For the storm, no. | **Yes:** a run in which the store worked for one busy second counted as complete. The storm is now judged over its whole time again, and the power cuts over at least 21 s. |
+| `guide_new_secret` has a twin with the API closed. | No. | No. The old episode is unchanged, and still fails. |
+| The benchmark forgets the retransmissions of an exchange that was given up. | Yes: they were counted against two exchanges. | No. The exchange that was given up is reported first, as unanswered. A connection's first exchange never takes this way. |
+| Row 78 and the benchmark's datagrams are those of 0.4.0 again. | | No. The row is stricter. |
+| The simulator counts each SYN that a member's host has delivered toward a listener's limit. | Yes: a connection counts from its first packet, and for 30 s if it is unanswered. | The check of too many connections is unchanged. A refusal is excused more often, but only if the statistics show the listener full too. One connection may now hold a place at two members for 35 s, which the tenants' page does not say. |
+| The cases are regrouped, and 27 scripts keep their host stale. | Those hosts had stopped being stale. | No. There were 769 cases and 40 expected failures before the regrouping and after it, and its diff changes no limit. The rigs that were merged were not compared line by line. |
+
+With the tighter control and seed 41001, on the programs of `a2d41ff2`, `churn_storm` passed with 19,418 changes in 92 s. `churn_through_power_cuts` met the control with 6,446 changes in 37 s, and broke no row.
+But it counts as incomplete, because the checker got no CPU for 11 s of 79, at a load average of about 160. Nobody has seen the tighter control fail.
+
+The same reader went through the product's changes since that commit, by reading alone. It found no leak, lost write, second translation or panic.
+It found that a starved host, which now refuses new connections before its queue, took three other kinds of packet for new connections: broadcasts and multicasts such as VRRP's, neighbour discovery and DHCP on their way to a port, and datagrams that a middlebox hands back. `b2d49ac1` lets those queue again.
+
+## The manual's table of results, before the release's own
+
+All ran on one busy machine of 32 cores, at load averages of 130 to 340 for `a2d41ff2` and mostly of 40 to 90 for the others. **They were not run on one commit, and none on the release's last.** Moves and DNS queries have changed since `a2d41ff2`. The other commits are older, and `a81af016` lacks over 50 changes to the code.
+
+| check | commit | result |
+|---|---|---|
+| `make contract`, seed 41001, by somebody who wrote none of it | `a2d41ff2` | **It failed.** Of 166 episodes, with 1,798 faults and 5.1 million packets, 157 passed, and none showed a leak, a lost write or a second translation. One broke rows 10, 28, 64 and 96, since [hosts are cut off while the secret is replaced](../docs/known-issues.md#hosts-are-cut-off-while-the-secret-is-replaced). In six [the check was wrong](promise-checks.md#seed-41001-on-a2d41ff2), and they pass now that it is mended. Two lacked CPU, and passed when they were played again, one of them at the second try. |
+| Its three episodes of fast change and of cached verdicts, each with five seeds | `a2d41ff2` | None broke a row. The storms had 200 to 260 changes a second, and the power cuts 90 to 300. Two of the five runs with power cuts count as incomplete, because they made under 100. |
+| `tests/cases/promises/all.py` | `a81af016` | 15 of 16 episodes passed, and in one the check was wrong. The list then had 266 rows. Of those, 42 were judged neither by it nor by `make contract`, and many others only in part. |
+| Those 42 rows, by somebody who wrote none of the code | `60349ff8` | Rows 158, 236 and 240 were broken, and so were 16, 71, 170 and 171, by nine bugs. Eight are fixed, and [one is open](../docs/known-issues.md#a-cut-udp-flow-blocks-its-reverse). The other rows held, a dozen only in part. 17 episodes of the checker, with two new seeds, broke nothing. |
+| `make explore`, all kinds, from seed 24,000,000 | `a0f4608b` | Of 100,100 new seeds, **8 gave a wrong answer,** and none a leak or a late change. In five [UDP changed members](bugs/0.3.0/flow-changes-members.md), in two [an answer left by source NAT](bugs/0.3.0/answer-leaves-by-source-nat.md), and in one [a port was used twice](bugs/0.3.0/lost-connections-port-after-a-restore.md). Six are fixed. For the other two, and two later seeds, [the check was made looser](bugs/0.3.0/flow-changes-members.md). **18 lost a connection** or a first try, and 2 more did in a restore. That is 1.8 in 10,000 outside a restore, and the goal is under 1. The checks have [excuses](../crates/lab/sim/README.md#what-is-not-a-wrong-answer). |
+| The same, 7,000 of those seeds and about 2,000 new ones of load balancers | `a21b2e58` | **One gave [a wrong answer](../docs/known-issues.md#a-udp-flow-changes-members-after-a-host-without-the-hook),** and nine lost a connection. |
+| `make explore`, all kinds, from seed 9,200,000 | `10e85daf` | Of 7,000 new seeds, **three delivered [a held answer after its rule had gone](bugs/0.4.0/a-held-answer-and-a-later-rule.md),** which the check now allows, and one lost a connection. |
+| The same, from seeds 9,500,000 and 9,600,000 | `23c37e21`; `3223d004` | The first 7,000 gave **one wrong answer,** which is [fixed](bugs/0.4.0/floods-and-ordinary-traffic-from-outside.md), and the second none. **Both runs failed,** since three and five seeds [lost a connection beside a load balancer](simulator.md#lost-connections-beside-load-balancers), and two may. |
+| `make upgrade` from 0.4.0, seed 41001 | `a2d41ff2` | All 6 episodes passed, with 142 faults and 110 moves. |
+| The same from earlier releases, seed 1 | `a81af016` | From 0.3.0 and back, all 6 episodes passed. From 0.2.0, 5 did. **One rollback broke row 65:** it lost one TCP connection, of a guest with a move under way. |
+| The cases | `ab4ed1f8` | Of 659, 608 held, and 48 showed their known bug. The three that need packages were not played. [K60](../docs/known-issues.md#writes-stop-twice-when-two-members-return), P2 and EC16 differ from run to run. |
+| `make linearizability`, seeds 1 to 3 | `3c00339c` | All 46,944 operations are linearizable, with three and five store members. |
+| `make model` | | [Its page](../crates/lab/modelcheck/README.md#what-is-checked) has the searches. One did not finish. The others find nothing wrong, but some leave out [a known bug](../docs/known-issues.md#a-second-port-beside-a-lagging-gateway). |
+
+## Seed 52817, on 3c011450
+
+A model that had written none of the code judged the whole check, which ran with 7 jobs on a busy machine. **It failed.**
+Of 170 episodes, with 1,960 faults and 5.0 million packets, 164 passed, 2 broke a row and 4 were incomplete. 169 of the list's 300 rows were judged.
+Each of the 28 checks caught its forgery. No packet reached another tenant, none was mistranslated, and no saved write was lost. `MG_PREVIOUS` was not set, so no upgrade from 0.4.0 was played.
+
+| episode | rows | what the record showed | cause |
+|---|---|---|---|
+| `migration_storm_with_restores` | 16, 26 | One TCP connection to the outside was reset. Its guest's move was prepared, the new host lost its run folder, and the guest came 3 s later. | **The product.** A report is believed once, so that host no longer knew the run's parent. [The manual](../docs/internals/nat-state.md#what-a-failure-costs) states this loss, and the known issues did not. The old host was healthy and had the translation, so it is against row 21 too. The older `no_resets` excused it. A directed episode with only that fault lost the same connection, and its twin without the fault passed. Neither is in the suite. |
+| `guide_new_secret` | 10, 28, 64, 96 | 28 of 57 series were silent for up to 10.8 s, while hosts had old certificates and tenants deleted ports. | [A known issue.](../docs/known-issues.md#hosts-are-cut-off-while-the-secret-is-replaced) |
+| `churn_through_power_cuts` | | Incomplete: 92 changes a second, where its control asks for 100. | Probably lack of CPU. Played once more, it passed with 366 a second. |
+| `ports_used_again` | | Incomplete: the checker stood still for 16 s of 98. | Probably lack of CPU. Played once more, it passed. |
+| `floods`, `greedy_callers` | | Incomplete: the checker stood still for 4 s of 39, and 4 s of 31. | **Both were incomplete again,** with 5 s of 33 and 6 s of 25, so their deadlines are not judged. Neither showed a wrong answer. Each run's stalls lie within 8 s, so the episodes' own floods may starve the checker. That is not proved. |
+
+The same reader read these changed tests, and ran none of them.
+
+| change | verdict |
+|---|---|
+| `a_table_from_before_a_restore_is_not_kept_for_another_device` waits 1.1 s more (`32348977`). | As strict. Both assertions are unchanged. The wait lets the first host drop its table, which the control needs. It comes before the restore, so it does not age the table under test. |
+| `packets_that_open_no_flow_are_not_taken_for_new_connections` replaces a test (`b2d49ac1`). | Stricter, with 16 checks where there were 4, but for one input. A datagram to port 67 from a port other than 68 was exempt, and now counts as new. The host's DHCP server answers no such datagram. Neither test has IPv6, or VRRP's own protocol. |
+| `overload` gets a row of its own among the datapath's layers (`c41d8152`). | Looser, and harmless. `overload` may now import the row that it has left, and uses only DHCP's port numbers. The rule changed to fit the code. Imports still go one way, and no promise rests on it. |
+| The simulator's checks after `83c19770`. | They have not changed. |

@@ -34,7 +34,7 @@ The second write needs no log of what is pending. A copy names the revision that
 
 ## Measured
 
-See [the figures](../docs/performance.md#a-shared-network). `a_guests_request_takes_as_many_steps_among_200_projects_as_among_4` counts the work of 15 kinds of request.
+See [the figures](earlier-figures.md#a-shared-network). `a_guests_request_takes_as_many_steps_among_200_projects_as_among_4` counts the work of 15 kinds of request.
 
 ## Left out
 

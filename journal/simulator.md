@@ -274,3 +274,42 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 
 Focused seed 1000000000372 reported a shared translation. A migration's target had repeated a SYN from a new public port, and that arrived 63 ms after the guest had fallen back.
 The model let the surviving copy go on with it, though that copy's host had never had the port. Such a SYN now opens a connection that is over, as it did if it came before the fall back.
+
+## Lost connections beside load balancers
+
+About 1 in 250 seeds of the kind `balancers` lost a connection, and most were refused as `connection_limit`. The first guess was a share that some member had not given back. No trace showed one.
+The method was to print, at the failing audit, each flow that the hosts counted beside each connection that the check counted. For a broken connection, it was to print each insertion and removal of its flow with the caller.
+
+| seed, after 7,000,000,000,000 | cause | outcome |
+|---|---|---|
+| 9,600,121 | A SYN was delivered at 5.73 s to a guest that had been paused for its move. The hosts counted 6, and the check 5. | The check was wrong. |
+| 10,000,814 | Two SYNs were repeated, and each reached a second member. The hosts counted 6, and the check 4. | The same. |
+| 10,000,969 | A new SYN came from the socket of a closed connection, and the modelled guest did not take it. 6 and 5. | The same. |
+| 10,001,093 | One more SYN that was delivered and not taken. 6 and 5. | The same. |
+| 10,004,184 | A port's flows came at its binding, and a SYN-ACK came by one of them. A millisecond later the parent's table replaced that flow with its own, which was half open. It expired after 30 s. | Fixed: `a_handshake_that_ends_before_the_parents_table_comes_stays_ended`. |
+| 10,000,147 | A guest fell back, and moved again under the same binding. The old host dropped the table as its process ended, since it counted the promised second from the freeze. | Fixed: `a_table_that_its_child_has_taken_outlasts_its_process_by_a_second`. |
+| 10,000,153 and 10,005,737 | A storm of about a minute filled a table of 4,096 flows. New flows replaced [unproven](../docs/internals/datapath.md) ones, since these servers had acknowledged no data. | As designed. They count as lost. |
+| 10,000,148 | A port was bound to another host, back, and there again, before its guest left. That looks like a fall back, and a gateway had rebooted, so datagrams waited for 193 s. | As designed. It counts as lost. |
+| 10,002,796 | An agent was killed between its challenge and the answer. That session's next burst was dropped as `replayed`, for one round trip. | As designed. It counts as lost. |
+| 10,004,856 | A floating IP went to another VM, whose host reset the first VM's client. The tenant gave it back 2.7 s after the move, and the client's next segment passed. | [A limit](../docs/internals/datapath.md#a-floating-ip-that-comes-back), with an expected failure. The simulator still counts it as a wrong answer. |
+| 10,011,082 | A server's SYN-ACK was allowed when its host read it, and was then held for 485 ms for a client that was arriving there. The rule was deleted meanwhile, the client moved on, and the packet followed it. | Open, and counted as a wrong answer (`verdict`). The check allows such a held packet only if the client is still on that host at the delivery. |
+
+**The check's count.** [A connection counts from its first packet](../docs/load-balancers.md#connection-limits), but the check counted only one whose SYN a guest had taken, and only once.
+It now counts each pair of a connection and a member to which a host was seen to deliver the SYN. It still reads no table, and a refusal is still excused only if the statistics show the listener full too.
+
+The seeds from 10,000,000 to about 10,001,100 had six failures before any change. The next 6,000 had four, with the new count and the fix for 10,000,147. None of those was a refusal.
+The losses that remain are 4 in about 7,100 seeds, which is about twice the rate from which this kind's ceiling is computed. The ceiling was not changed.
+With both fixes, 2,500 seeds from 10,010,000 lost no connection, and gave the wrong answer of 10,011,082.
+
+## The model, for 0.5.0
+
+The parts of `make model` were run one by one, on a machine whose load was 60 to 400 on 32 cores. **It was not run to its end.**
+
+| part | result | CPU time |
+|---|---|---|
+| `clauses` | Each of the 26 clauses, taken away, goes wrong. | 2 s |
+| `replays` | No packet is taken twice. | 82 s |
+| `power`, with [terms](power-cut.md#what-went-wrong) | 89.9 million states, nothing wrong. It took 6.8 GB. | 456 s |
+| `safety` | The first three of ten searches found nothing wrong, in 11.1, 31.7 and 54.0 million states. The fourth was stopped, and the rest were not begun. | about 17 minutes |
+
+The model of NAT state is the same as in 0.4.0, and those three counts are the ones on its page.

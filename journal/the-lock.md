@@ -89,7 +89,7 @@ another machine, a virtual EPYC, where the kernel's own path is half as fast as 
 | a gateway's streams | 39.0 (38.7 to 39.3) | 41.7 (36.5 to 41.8) | 35.8 (34.5 to 37.2) | 31.5 (31.0 to 33.7) |
 | a gateway's connections | 54.3 (53.8 to 60.5) | 28.6 (25.6 to 29.5) | 32.7 (30.0 to 33.3) | 25.1 (24.9 to 29.3) |
 
-[The manual](../docs/performance.md#a-real-host-and-gateway) takes the better of the two as the ceiling. On 5 cores only the first was run.
+[The manual](earlier-figures.md#a-real-host-and-gateway) takes the better of the two as the ceiling. On 5 cores only the first was run.
 
 In a profile of four streams (46014c22), the cipher had 10% of the workers' time, the kernel's copy to them 7%, the checksum 7% and our own copy 1.5%. For connections no function of ours had 2%. Nothing was changed for it.
 

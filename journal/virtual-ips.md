@@ -91,7 +91,7 @@ An agent could renew its guests' claims whenever it starts, but a crashed keepal
 In [the run that timed broadcasts](broadcast.md#cost), with the store up, the last VM had a failover's announcement after a median of 0.6 ms among 10 hosts.
 Among 4,000 it was 63 ms, and 74 ms for the worst of six.
 
-[Later runs](../docs/virtual-ips.md#how-long-a-failover-takes) added the floating IP and a dead store. They had no quiet machine. The last was of `68a820b1` and was stopped before its last cell; the others had the `ci` profile or `cf8b3dca`.
+[Later runs](figures-of-features.md#virtual-ips) added the floating IP and a dead store. They had no quiet machine. The last was of `68a820b1` and was stopped before its last cell; the others had the `ci` profile or `cf8b3dca`.
 Among 4,000 hosts a dead store made the last host 2.5 to 4 times as late in each of three runs, so load is not the only cause. Without a store, the agents together used 5.7 cores in place of 2.1, and the relays 2.8 in place of 0.9.
 Among 300 hosts the agents' CPU doubled too, with no claim to repeat. The cause of that was not found.
 

@@ -71,3 +71,17 @@ I guessed that the reload for monitors, which doubles the starts, was in the way
 
 **Requests a second.** Each request and its answer cross the underlay four times, and so pass an agent eight times, with encryption. On the bridge they stay in the kernel. With everything on the same cores that halves the rate of small requests,
 and costs a fifth when TLS handshakes dominate. The agents' share of the CPU was not profiled, and no run gave them cores of their own.
+
+## The figures on a busy machine
+
+`benchmarks/balancers/web.py` ran the client, two nginx members, the control plane and every host on the same 8 cores, which another job also used. The machine's load was 65 to 165, so quiet machines should do better.
+These are release builds, with HAProxy 2.6 and a stand-in for Barbican.
+
+| what | target | measured |
+|---|---|---|
+| from the POST of a tree to the first answer over TLS, one at a time | p99 of 1 s | p50 of 133 to 152 ms, and p99 of 171 to 214 ms, in six runs of 100 |
+| the same, with 100 at once on three hosts | p99 of 1 s | **missed:** p99 of 5.5 to 10 s in those runs |
+| requests a second through one proxy, against the same HAProxy on a kernel bridge, in three alternated pairs | 0.7 | **missed** with keep-alive: 0.45 to 0.54 for HTTP, and 0.56 to 0.64 for HTTPS. With a TLS handshake for each request, 0.80 to 0.84 |
+| from an edit's request until `ACTIVE`, under load | 250 ms, and no failed request | p50 of 122 to 127 ms, and 237 ms at most, in 150 edits. None of 150,760 requests failed |
+| 100 new connections a second, while the host of one proxy in three is cut off | only those open there fail | 1, 2 and 0 open ones failed in three rounds, and no later one. About 27 in each round took a second longer |
+| the memory of an idle proxy | | 8 MiB |

@@ -252,3 +252,48 @@ There the hosts' machines spent 10% of their cores' time computing for Meshgate,
 
 To reproduce that move, 40 VMs moved five times a second, while one opened 4,000 connections a second. Two pairs of runs on a busy machine gave a slowest move of 602 and 487 ms for 777e8ba8, and 725 and 624 for 3223d004.
 First tries fell from 96.6 and 97.4% to 94.1 and 95.5%. So **the new build may be worse at moving a busy VM.** One of its runs also lost 2,569 connections while the standing ones were being opened.
+That guess was not borne out: [the move was bound by round trips](busy-move.md).
+
+## Release 0.5.0 on many machines
+
+One machine cannot carry these loads, so four questions are left for many.
+
+1. Do three runs of the full load pass, now that a busy VM's move has been mended, and with the agent that is shipped?
+2. Does `corvale-churn` meet its targets again, at its full length?
+3. Does a lost zone return without a violation, and how long does a power cut last?
+4. Was `region` late only because its relays' machines were too small?
+
+The cluster had 30 machines of 6 cores and 128 of 8, and ran 3c011450 with the agent of `make build`. These are all of its runs, in order. After the first, the ten machines with the slowest bare packets were left out, then three more, and then four.
+`corvale` had `--switch 12000`, and the last four rows 2000, where earlier runs of those had 4000. The hypervisors took 10% of the cores' time, against 4% on the cluster before.
+
+| run | machines | time to effect | the limit | ratio | first try | violations | verdict |
+|---|---|---|---|---|---|---|---|
+| [full load 1](runs/0.5.0/release-1.md) | 158 | 61; 2,360 | 27; 460 | 2.3; 5.1 | 95.89% | 295 broken, 52,316 failed, 4 late | **invalid** |
+| [2](runs/0.5.0/release-2.md) | 148 | 53; 290 | 23; 131 | 2.3; 2.2 | 99.45% | 1,753 failed | **failed** |
+| [3](runs/0.5.0/release-3.md) | 145 | 55; 233 | 24; 95 | 2.3; 2.4 | 99.92% | 0 | passed |
+| [4](runs/0.5.0/release-4.md) | 141 | 48; 207 | 22; 89 | 2.1; 2.3 | 99.81% | 0 | **failed:** one tenant's first try was 92% |
+| [churn](runs/0.5.0/release-churn.md), 25,000 a second | 141 | 91; 475 | 35; 74 | 2.6; 6.4 | 99.99% | 0 | passed |
+| [zones](runs/0.5.0/release-zones.md), 50,000 | 141 | 60; 812 | 13; 41 | 4.6; 20 | 98.99% | 2,415 failed | **failed** |
+| [region](runs/0.5.0/release-region.md), 25,000, for 28 s | 141 | 920; 4,715 | 38; 118 | 24; 40 | 99.58% | 0 | **failed:** 1,313 writes refused |
+| [power](runs/0.5.0/release-power.md), 25,000, for 75 s | 141 | | | | 99.96% | 0 | passed |
+| [zones with the servers of a2d41ff2](runs/0.5.0/release-zones-old-servers.md) | 141 | 61; 4,456 | 15; 44 | 4.1; 101 | 98.37% | 20,841 failed | **failed** |
+
+| typical change in run 3, ms | the store answers | half of its hosts | 90% | the last | in effect | the limit |
+|---|---|---|---|---|---|---|
+| a boot, whose one host is its own | 15 | | | 19 | 71 | 30 |
+| an edit on most hosts | 13 | 24 | 33 | **90** | 90 | 32 |
+
+There the hosts' machines spent 6% of their cores' time computing for Meshgate, 5% sending, 10% in the benchmark and 11% in the tunnel and other programs. 10% was stolen, none went to disks, and 58% was idle.
+All of the slowest 41 changes ended on a machine whose cores were being stolen.
+
+| target | now | in the way |
+|---|---|---|
+| three runs pass, at 99.99% first try | **one of four,** which is worse than 3223d004's two of three | In each failed run one machine lost 6 of its cores, and its bare round trips took 0.3 to 1.3 s. Every located violation had an end on a machine whose bare packets failed too. [The busy VM's move](busy-move.md) did not fail again, though the seeds were new and may have had none. No run of the older build shared these machines. |
+| each kind within twice its limit, and a p99 of 250 ms | 1.4 to 2.9 at p50 and 2.3 to 4.1 at p99 in run 3, whose boots had a p99 of 271 | An edit spends 63% of its time between 90% of the hosts and the last. A boot spends 72% on its first packets, through the switch. |
+| `corvale-churn`: a p99 of 250 ms | 475, and 653 in its first 10 s; small tenants 118 | 45 of the slowest 50 changes waited for their writes. The run had an election without a fault, and one store member lost 2.2 of its 6 cores. The benchmark's own calls also left 174 ms late at p99. The 220 of churn 5 was not repeated. |
+| `region`: the same | 920; 4,715 | **Larger machines for the relays ended the late hosts and every violation:** the slowest host took 1.2 s, where it had taken 6. The writes are now what is late. A boot's transaction left the API server after 599 ms at the median, and the store took 61 more. That queue was not traced. |
+| a lost zone: 300 ms, and no violation | 961 after the freeze, or 228 without calls to the frozen API server; **1,050** after the death | The zone's return still fails, and by more than in zones 3. No open connection broke. But 2,415 calls to the outside got no answer, and the printed ones began 5 s after the return. A store member had lost 2.5 of its cores, and there were four elections. |
+| a power cut: 10 s, and 30 with a dead member | **met:** 9.5 and 14.0, from 18.4 and 23.3 | Hosts joined in 3 s where they had needed 10. The relays' machines had twice the cores, so that is not the code's gain. |
+
+**What giving each tenant's terms to one API server gains by itself.** On one machine [its pairs disagreed](zones.md). So `corvale-zones` ran once more, on the same machines and seed, with the release's agents and the relays, API servers and supervisors of a2d41ff2.
+Then 20,841 connections failed in place of 2,415, and the p99 was 4,456 ms in place of 812. That is one pair.

@@ -38,6 +38,42 @@ On one machine, 5,000 ports of 600 tenants came back under 13 writes a second. O
 All 5,000 got their terms in both. An earlier pair, with boots and their probes too, was so short of CPU that it showed no gain: 160 were refused before, and 190 after.
 Why the store confirmed nothing for those 2 s was not traced.
 
+## Terms for a whole zone
+
+**The problem.** With that line, [a zone's 26,000 terms](where-the-time-goes.md#a-lost-zone-again) took 7 s, and guests gave up. The aim is 2 s.
+
+A term is one record, and a tenant's terms share their transactions. The causes below come from reading the code.
+A relay gave each request to the next API server, and each repeat to another. So within 0.3 s all three servers had every port in their lines, and wrote the same tenants.
+They failed each other's transactions, and each such failure broke up a group commit. A server that is behind in its line passes settled requests quickly, so it catches up with the first, and both then hold the same 128 ports.
+128 ports in 36 ms would be the 3,500 a second that were seen.
+
+| option | verdict |
+|---|---|
+| One request for all of a host's ports | They belong to twenty tenants, so it saves no transaction. |
+| Each server walks the tenants in an order of its own | It ends the lockstep, but most group commits would still meet a rival. Not built. |
+| Relays always give a tenant to one server | A server that is loading the store, as the returning zone's is, or is cut off from it, would hold up its tenants for good. |
+| **In a storm, relays give a tenant to one server, and to the next each second** | Chosen. They agree by the names in the servers' certificates and by their wall clocks, so no message changes. Below 100 requests a second, a repeat still meets another server at once. |
+| **A server skips a request whose port has its term already** | Chosen. Such a repeat took a place for a transaction's time, and asked for a turn. |
+| **256 at a time** | Chosen. The rate is that number for each round trip to the store. |
+
+**No gain has been shown.** The only machine had a load of 80 to 340 on 20 cores, a transaction often took hundreds of milliseconds, and many runs could not load their tenants.
+Nearly all hosts came back with empty disks, beside three API servers. The build differed from the final one: relays changed servers every 2 s, and let 100 requests a second go round even in a storm.
+
+| terms; store members | the pair ran | load | before: seconds until the last request | conflicts | other writes refused | after: seconds | conflicts | refused |
+|---|---|---|---|---|---|---|---|---|
+| 8,550; 1 | in turn | 80 to 90 | 3.3 | 214 | 0 | 2.2 | 158 | 0 |
+| the same | side by side | 210 | 34.3 | 533 | 11 | 9.7 | 251 | 2 |
+| the same | side by side | 180 | 27.2 | 340 | 11 | **31.6** | 429 | 31 |
+| the same | side by side | over 100 | over 31.2 | 383 | 10 | 31.7 | 353 | 25 |
+| 26,100; 3 | in turn | 90 to 110 | 10.1 | 544 | 0 | **26.6** | 434 | 81 |
+| the same | side by side | 270 | 16,361 terms in 81 | 473 | 17 | 17,308 in 67 | 409 | 68 |
+
+In both larger runs with the change, the store lost its leader just as the hosts started, and in neither without it. That is probably the load, but it was not traced. No change was measured by itself.
+
+**Conflicts may not be the main cause.** The run of 10.1 s had the rate of the many machines. It had 199 conflicts in its first 1.5 s and 270 in its last 3, but only 75 in between, where the rate was no better.
+There the places in the line seem to be the limit, so the skipping and the 256 may matter more than the relays' choice. A term cost 0.55 ms of CPU in the three API servers together, and as much in the three store members.
+The relays' choice also has a weak side: once a line is over a second long, two servers hold each tenant again.
+
 ## How a relay's zone reaches an agent
 
 | option | why not |
@@ -101,14 +137,23 @@ Let it do so, and take two histories. In one, a host and a gateway die at once, 
 Every living node has seen the same, and the guest's next datagram is the same. In the second history, a translation for it breaks promise 3. So `workloads/lost-tables.toml` cannot pass while both promises hold.
 The store could record that a zone goes on alone. That would leave only a zone without the store to stop, and was not built.
 
-What does help is that some datagrams show what they are. A DNS query begins an exchange, as a SYN does, and its server keeps nothing about the port that the last one came from.
-So a well-formed query now opens a flow from the fresh range, once the living gateways have reported. The earlier objection was a query that is repeated from a second port. To make that rare, a second gateway now records every flow
-from its first answer, where DNS and NTP had been left out until their second exchange. That costs one message for each such exchange. A socket still gets a second port if no living gateway knows it, as a repeated SYN does.
-A rule by port alone was not taken, since VPNs use port 53 too.
-
-The benchmark's short exchanges over UDP had gone to port 53 with a payload that was no query. They now begin with DNS's header and a question. Its standing ones do not, and the oracle is unchanged.
+**Letting DNS alone open was built in 5f9b4032, and taken out again before the release.** A DNS query begins an exchange, as a SYN does, and its server keeps nothing about the port that the last one came from.
+So a well-formed query opened a flow from the fresh range, once half of the gateways had reported and the others had had 250 ms. A rule by port alone was not taken, since VPNs use port 53 too.
+To make a second port rare, a second gateway recorded every flow from its first answer, where DNS and NTP are left out until their second exchange. The benchmark's short exchanges over UDP got DNS's header and a question.
 
 | `lost-tables`, one run each | failed connections |
 |---|---|
-| before | 170 |
-| now | 14: pings, and streams that were opened anew; no query |
+| without it | 170 |
+| with it | 14: pings, and streams that were opened anew; no query |
+
+But a socket that no living gateway knew still got a second public port, and a late answer could then reach another socket. That is the objection in the table above, made rarer and not removed.
+Row 78 of the promises had to be weakened for it, and [an outside reader found that unjustified](promise-checks.md#the-tests-that-changed-between-777e8ba8-and-23c37e21). The row, the datapath and the benchmark's traffic are again as they were.
+
+**The second record of each answered query went too.** It breaks no promise, but it costs a message for every DNS exchange in the cloud, at all times.
+It brings back only a socket that has had exactly one exchange, and asks the same server again within 30 s. Most resolvers take a new socket for each query, and one that keeps its socket is recorded at its second exchange anyway.
+
+## Standing connections' first try
+
+Every run of `corvale-zones` also failed because only 97.6 to 97.9% of standing exchanges needed no second try, and so did one at a hundredth of the size. With the pause alone it was 94.8%, although 99% of the same exchanges took under 17 ms.
+**That was the benchmark's mistake.** A guest that gives up during a long fault begins a new exchange, and that one inherited the mark of the last one's retransmissions. If the fault had ended by then, it was answered at once, had no excuse, and counted as a second try.
+The mark is now cleared. The limit and the excuses are unchanged, and a new exchange that is itself sent again still counts.

@@ -12,7 +12,7 @@
 
 ## What is left
 
-See [the known issue](../../../docs/known-issues.md#damage-copied-before-it-had-a-checksum). Three tests, which damage two members alike, are expected to fail.
+See [the known issue](../../../docs/fault-model.md#damage-copied-before-it-had-a-checksum). Three tests, which damage two members alike, are expected to fail.
 
 - **Alike on two members, neither a copy.** Two have X, one has Y, and no log, checksum or entry speaks for either. One member's damage leaves the same bytes, and must be mended without an operator.
 - **Reads during a dispute.** A leader and its copy agree, so readers believe them. To stop all reads would also stop a sound store beside one damaged member, which looks the same. That was not built.

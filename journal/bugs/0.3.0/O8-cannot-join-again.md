@@ -4,5 +4,5 @@
 - **How it showed:** every new token ended in "it needs a new token to join again".
 - **Cause:** the token had the same count as the old certificate, so `join` took the machine for joined.
 - **Fix:** that of [O5](O5-retired-certificate.md): the token now has a higher count.
-- **Test:** O5's, for the count; the review's `cannot_join_again.py` for the whole.
+- **Test:** O5's, for the count; the review's `host_joins_again.py` for the whole.
 - **Cost:** none.

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-`corvale` at 4,000 hosts and 20,000 new connections a second, by [the usual method](../../../docs/performance.md#4000-hosts-on-one-machine).
+`corvale` at 4,000 hosts and 20,000 new connections a second, by [the usual method](../../earlier-figures.md#4000-hosts-on-one-machine).
 0.3.0 and aae585cb, which has most of the fixes, ran alternately in two sets of three. All twelve runs passed, and no connection broke.
 
 | | 0.3.0 (c08b6639) | aae585cb |

@@ -4,7 +4,7 @@ Somebody who wrote none of it tried 0ae8c5fd with Linux guests, in the cases' sa
 
 ## Found
 
-The second is fixed: the director must be of the server's project. The simulator then found that a route's former next hop could go on answering (seed 10000009500027), so direct return now needs a director that has the address itself. The other two are open.
+The second is fixed: the director must be of the server's project. The simulator then found that a route's former next hop could go on answering (seed 10000009500027), so direct return now needs a director that has the address itself. The first is fixed too: `check_route` guards against a second translation, so it now passes an address that needs none (`a_server_behind_a_director_answers_the_outsides_datagrams_directly`). The third is open.
 
 1. **Direct server return drops UDP answers to an IPv6 client on the outside, if the server has port security.** The server has an address pair for the virtual IP, and its host counts `flow_cut`.
    TCP works there, and so does UDP for a server without port security, for clients inside, and by a floating IP. It failed on 777e8ba8 too.

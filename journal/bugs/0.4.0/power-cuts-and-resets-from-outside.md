@@ -1,6 +1,6 @@
 # Power cuts and resets, tried from the outside
 
-The manual's promises were played on real processes, as a review from outside, with the scripts in `tests/cases/power`. The evidence is what guests receive and what the API answers.
+The manual's promises were played on real processes, as a review from outside, with [the cases](../../../tests/cases/README.md) `PW1` to `PW7`. The evidence is what guests receive and what the API answers.
 Most cases ran once, on a busy machine. A power cut here kills the processes and swaps their disks, so it loses no unsynced write.
 
 ## What did not hold

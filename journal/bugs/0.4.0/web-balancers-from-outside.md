@@ -1,6 +1,6 @@
 # Web load balancers, tried from the outside
 
-- **Found by** a tester who wrote none of the feature, before its release. The cases are `WO1` to `WO12` in [tests/cases/web](../../../tests/cases/web/cases.txt), on real processes with HAProxy and Linux guests.
+- **Found by** a tester who wrote none of the feature, before its release. The cases are `WO1` to `WO12` in [tests/cases](../../../tests/cases/README.md), on real processes with HAProxy and Linux guests.
 - **Method:** the manual gave the promises, and the code gave hints where to look. Each case below was seen to fail. All but WO4d were played again on mended programs, and so were the cases that had held.
 
 ## What did not hold
