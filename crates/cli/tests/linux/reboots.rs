@@ -184,16 +184,26 @@ fn a_power_cut_of_the_site_brings_back_no_deleted_rule_or_port() {
     // The receivers are bound once: another test's child can hold a closed socket until it has started.
     let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap();
     let receivers = [7, OPEN_PORT].map(|port| guests[0].inside(|| bind(port)));
-    let arrivals = |[server, caller, deleted]: &[Guest; 3]| {
-        [(caller, 0), (deleted, 1), (caller, 1)].map(|(from, to)| {
-            let (sender, receiver) = (from.inside(|| bind(0)), &receivers[to]);
-            let port = receiver.local_addr().unwrap().port();
+    // Each datagram names its way, since an allowed one may come late, and at the same socket.
+    let received = || {
+        let (mut ways, mut way) = ([false; 3], [0]);
+        for receiver in &receivers {
             receiver.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
-            while receiver.receive(&mut [0; 8]).is_ok() {}
-            (0..10).any(|_| {
-                sender.send_to(b"hello", (server.address(), port)).unwrap();
-                receiver.receive(&mut [0; 8]).is_ok()
-            })
+            while receiver.receive(&mut way).is_ok() {
+                ways[usize::from(way[0])] = true;
+            }
+        }
+        ways
+    };
+    let arrivals = |[server, caller, deleted]: &[Guest; 3]| {
+        let ways = [(caller, 7), (deleted, OPEN_PORT), (caller, OPEN_PORT)];
+        let ways = ways.map(|(from, port)| (from.inside(|| bind(0)), (server.address(), port)));
+        (0..10).fold([false; 3], |before, _| {
+            for (way, (sender, to)) in (0..).zip(&ways) {
+                sender.send_to(&[way], to).unwrap();
+            }
+            let now = received();
+            [0, 1, 2].map(|way| before[way] || now[way])
         })
     };
     eventually("all three get through", || arrivals(&guests) == [true; 3]);
@@ -209,6 +219,8 @@ fn a_power_cut_of_the_site_brings_back_no_deleted_rule_or_port() {
     for (host, log) in hosts.into_iter().zip(&old) {
         power_off(&mut cloud, host, Log::Old(log));
     }
+    // No agent runs, so these came before the cut. Every later datagram is judged.
+    received();
     hosts.into_iter().for_each(|host| cloud.restart(host));
     hosts.into_iter().for_each(|host| await_reason(&cloud, host, "waiting for a relay"));
     (0..8).for_each(|_| assert_eq!(arrivals(&guests), [false; 3]));
