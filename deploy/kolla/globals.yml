@@ -1,7 +1,7 @@
 # Install as /etc/kolla/globals.d/meshgate.yml. See docs/operating/installers.md.
 
 # The image of `make image`, in your registry.
-meshgate_image: localhost/meshgate:0.5.0
+meshgate_image: localhost/meshgate:0.6.0
 # Every network of the underlay and the control plane. No tenant can reach them.
 meshgate_protect: [10.0.0.0/16]
 # Your range of public addresses.

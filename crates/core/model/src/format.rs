@@ -23,6 +23,8 @@ impl Format {
     pub const FOURTH: Self = Self(4);
     /// That of release 0.5.0.
     pub const FIFTH: Self = Self(5);
+    /// That of release 0.6.0.
+    pub const SIXTH: Self = Self(6);
 }
 
 impl fmt::Display for Format {
@@ -45,7 +47,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::FOURTH, newest: Format::FIFTH };
+    pub const SUPPORTED: Self = Self { oldest: Format::FOURTH, newest: Format::SIXTH };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {

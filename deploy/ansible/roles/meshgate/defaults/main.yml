@@ -22,6 +22,6 @@ meshgate_proxies: 0
 # packages come from an apt repository that the machines know.
 meshgate_package_dir: ""
 
-# To run containers instead of packages: the image of `make image`, such as registry.example/meshgate:0.5.0.
+# To run containers instead of packages: the image of `make image`, such as registry.example/meshgate:0.6.0.
 # A machine that lacks it pulls it. The machines need Docker; see docs/operating/containers.md.
 meshgate_image: ""
