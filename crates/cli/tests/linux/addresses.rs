@@ -42,7 +42,7 @@ impl<'a> Server<'a> {
         let call = |(number, socket): (usize, &UdpSocket)| {
             let question = format!("{} {number}", guest.name).into_bytes();
             let ask = || _ = socket.send_to(&question, (SERVER, 53)).unwrap();
-            let (heard, from) = losses.pass(self.cloud, &self.socket, ask);
+            let (heard, from) = losses.pass(&self.socket, ask);
             assert_eq!(heard, question);
             from
         };
@@ -73,8 +73,7 @@ impl<'a> Server<'a> {
                     false
                 });
                 let lost = Vec::from_iter(missing.iter().map(|(sent, _)| sent.clone()));
-                lost.is_empty()
-                    || heard_at.elapsed() > SILENCE && losses.are_excused(self.cloud, &lost)
+                lost.is_empty() || heard_at.elapsed() > SILENCE && losses.are_excused(&lost)
             });
             unread = missing.into_iter().map(|(_, flow)| flow).collect();
         }

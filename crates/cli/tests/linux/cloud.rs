@@ -188,9 +188,11 @@ impl Cloud {
 
     /// An agent's answer on its admin socket.
     pub fn ask(&self, agent: &str, query: Value) -> Option<Value> {
-        let mut socket = UnixStream::connect(self.process(agent)["admin_socket"].as_str()?).ok()?;
-        writeln!(socket, "{query}").ok()?;
-        serde_json::from_str(&BufReader::new(socket).lines().next()?.ok()?).ok()
+        ask(self.admin_socket(agent), query)
+    }
+
+    pub fn admin_socket(&self, agent: &str) -> &Path {
+        Path::new(self.process(agent)["admin_socket"].as_str().unwrap())
     }
 
     /// SIGKILL.
@@ -272,4 +274,11 @@ impl Drop for Cloud {
         let _ = kill_process(Pid::from_child(&self.launcher), Signal::TERM);
         let _ = self.launcher.wait();
     }
+}
+
+/// The answer of the agent at that socket.
+pub fn ask(admin_socket: &Path, query: Value) -> Option<Value> {
+    let mut socket = UnixStream::connect(admin_socket).ok()?;
+    writeln!(socket, "{query}").ok()?;
+    serde_json::from_str(&BufReader::new(socket).lines().next()?.ok()?).ok()
 }

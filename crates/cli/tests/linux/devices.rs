@@ -92,11 +92,13 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     guest.run(&format!(
         "ip route add {BORDER} dev eth0; ip neighbour add {BORDER} lladdr {HOST_MAC} dev eth0"
     ));
-    let reaches_the_host = || {
+    let arrives = |mark: u8| {
         let intruder = guest.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap());
-        intruder.send_to(b"x", (BORDER, 9)).unwrap();
-        service.receive(&mut [0]).is_ok()
+        intruder.send_to(&[mark], (BORDER, 9)).unwrap();
+        let mut got = [0];
+        std::iter::from_fn(|| service.receive(&mut got).ok().map(|_| got[0])).any(|it| it == mark)
     };
+    let reaches_the_host = || arrives(b'x');
     let filters = || cloud.fleet.run(&format!("tc filter show dev {} ingress", guest.device()));
     eventually("the agent's filter is there", || filters().contains("bpf"));
     assert!(!reaches_the_host());
@@ -109,8 +111,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
 
     // The rules alone must hold too, because they cover the time before the agent attaches.
     cloud.fleet.run(&format!("tc qdisc delete dev {} ingress", guest.device()));
-    eventually("the unprotected host is reached", reaches_the_host);
-    while service.receive(&mut [0]).is_ok() {}
+    eventually("the unprotected host is reached", || arrives(b'!'));
     cloud.fleet.run(concat!("nft -f ", env!("CARGO_MANIFEST_DIR"), "/../../deploy/taps.nft"));
     assert!(!reaches_the_host());
     peer.exchange(guest.address(), &guest);

@@ -18,7 +18,6 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::{
     PATIENCE,
-    cloud::Cloud,
     losses::{Losses, SILENCE, timed},
     namespace::Namespace,
 };
@@ -80,7 +79,7 @@ impl Echoes {
     }
 
     /// Stops them, and waits for every ping to be answered, once, unless it has met a stall.
-    pub fn assert_none_lost(all: [Self; 2], cloud: &Cloud, losses: &mut Losses) {
+    pub fn assert_none_lost(all: [Self; 2], losses: &mut Losses) {
         all.iter().for_each(|it| it.stop.store(true, Relaxed));
         let mut streams = all.map(|Self { socket, sender, listener, .. }| {
             let missing = BTreeMap::from_iter((0..).zip(sender.join().unwrap()));
@@ -98,7 +97,7 @@ impl Echoes {
             let missing = streams.iter().flat_map(|(_, missing, _)| missing);
             let (numbers, lost): (Vec<u16>, Vec<_>) =
                 missing.map(|(n, at)| (*n, at.clone())).unzip();
-            if lost.is_empty() || stopped.elapsed() > SILENCE && losses.are_excused(cloud, &lost) {
+            if lost.is_empty() || stopped.elapsed() > SILENCE && losses.are_excused(&lost) {
                 return;
             }
             assert!(stopped.elapsed() < PATIENCE, "pings {numbers:?} were lost");

@@ -45,9 +45,9 @@ fn new_flows_work_after_reboots(rounds: u32) {
             let client = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
             let text = number.to_be_bytes();
             let ask = || _ = client.send_to(&text, to).unwrap();
-            let (heard, from) = losses.pass(&cloud, &server, ask);
+            let (heard, from) = losses.pass(&server, ask);
             let answer = || _ = server.send_to(&heard, from).unwrap();
-            assert_eq!(losses.pass(&cloud, &client, answer).0, text);
+            assert_eq!(losses.pass(&client, answer).0, text);
         }
     }
 }

@@ -81,7 +81,7 @@ impl<'a> Mixer<'a> {
                     && orphans()[nth] > earlier_orphans[nth]
             };
             let lost = vec![sent.clone(); missing.len() - (0..2).filter(is_orphan).count()];
-            self.losses.are_excused(self.cloud, &lost)
+            self.losses.are_excused(&lost)
         });
         missing.is_empty()
     }

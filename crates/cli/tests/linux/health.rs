@@ -236,7 +236,7 @@ fn a_gateway_without_an_uplink_says_why_loses_its_hosts_and_returns_by_itself() 
                 "{fault}: 503 after {noticed:.0?}, all flows back after {:.0?}",
                 start.elapsed()
             );
-            assert!(problems(cloud).contains(words), "{}", problems(cloud));
+            eventually(&format!("`status` says that {fault}"), || problems(cloud).contains(words));
             eventually("the other is healthy", || complaint(cloud, 1 - victim).is_none());
             run(cure);
             eventually("it is healthy again", || complaint(cloud, victim).is_none());
@@ -263,7 +263,7 @@ fn a_gateway_that_is_cut_from_the_relays_leaves_unless_all_are() {
             "cut from the relays: 503 after {noticed:.0?}, unused after {:.0?}",
             start.elapsed()
         );
-        assert!(problems(cloud).contains(&format!("gateway-{victim}")));
+        eventually("`status` names it", || problems(cloud).contains(&format!("gateway-{victim}")));
 
         cut(1 - victim, true);
         eventually("both are healthy", || (0..2).all(|n| complaint(cloud, n).is_none()));

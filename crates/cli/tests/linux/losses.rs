@@ -8,14 +8,16 @@ use std::{
     io::ErrorKind,
     net::{SocketAddr, UdpSocket},
     ops::Range,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use meshgate_testkit::Receive;
+use serde_json::json;
 
 use crate::{
     PATIENCE,
-    cloud::{AGENTS, Cloud},
+    cloud::{AGENTS, Cloud, ask},
     stalls::{MAX_WAIT, Stalls},
 };
 
@@ -36,14 +38,22 @@ pub const SILENCE: Duration = Duration::from_secs(1);
 /// More than this is no accident of a busy machine.
 const MAX_STALLS_EXCUSED: usize = 10;
 
-type Drops = [[u64; LATE.len()]; AGENTS.len()];
-
 pub struct Losses {
     stalls: Stalls,
-    /// The drops up to the last excuse, which account for nothing more.
-    spent: Drops,
+    /// One for each process that `stalls` watches.
+    agents: Vec<Agent>,
     excuses: usize,
 }
+
+struct Agent {
+    /// `None` once a later process has it.
+    admin_socket: Option<PathBuf>,
+    /// The drops that no loss has used yet.
+    unspent: Drops,
+    counted: Drops,
+}
+
+type Drops = [u64; LATE.len()];
 
 /// Runs `send`, and says between which times that was.
 pub fn timed(send: impl FnOnce()) -> Range<Instant> {
@@ -54,28 +64,59 @@ pub fn timed(send: impl FnOnce()) -> Range<Instant> {
 
 impl Losses {
     pub fn from_now(cloud: &Cloud) -> Self {
-        let stalls = Stalls::watch(&AGENTS.map(|agent| cloud.pid(agent)));
-        Self { stalls, spent: drops(cloud), excuses: 0 }
+        Self::at(cloud, &AGENTS)
+    }
+
+    /// The same for some of the cloud's agents.
+    pub fn at(cloud: &Cloud, agents: &[&str]) -> Self {
+        let mut losses = Self { stalls: Stalls::watch(), agents: Vec::new(), excuses: 0 };
+        agents.iter().for_each(|it| losses.watch(cloud.pid(it), cloud.admin_socket(it)));
+        losses
+    }
+
+    /// Watches a further agent, or an agent's next process.
+    pub fn watch(&mut self, pid: u32, admin_socket: &Path) {
+        for earlier in &mut self.agents {
+            earlier.admin_socket.take_if(|it| it == admin_socket);
+        }
+        self.stalls.add(pid);
+        let counted = drops(admin_socket).unwrap_or_default();
+        let admin_socket = Some(admin_socket.into());
+        self.agents.push(Agent { admin_socket, counted, unspent: Drops::default() });
+    }
+
+    /// Asks the agents what they have dropped. Call it before one ends, since its counters end with it.
+    pub fn count(&mut self) {
+        for agent in &mut self.agents {
+            let Some(now) = agent.admin_socket.as_deref().and_then(drops) else { continue };
+            for (reason, unspent) in agent.unspent.iter_mut().enumerate() {
+                *unspent += now[reason].saturating_sub(agent.counted[reason]);
+            }
+            agent.counted = now;
+        }
     }
 
     /// Whether each of the packets that were sent at these times has met a stall, and has a drop of its own.
-    pub fn are_excused(&mut self, cloud: &Cloud, lost: &[Range<Instant>]) -> bool {
-        let (counted, mut spent) = (drops(cloud), self.spent);
+    pub fn are_excused(&mut self, lost: &[Range<Instant>]) -> bool {
+        self.count();
+        let mut unspent = Vec::from_iter(self.agents.iter().map(|it| it.unspent));
+        let agents = || 0..self.agents.len();
         let mut take_drop = |sent: &Range<Instant>| {
-            let mut all = (0..LATE.len()).flat_map(|it| (0..AGENTS.len()).map(move |at| (at, it)));
+            let mut all = (0..LATE.len()).flat_map(|it| agents().map(move |at| (at, it)));
             let found = all.find(|&(agent, reason)| {
                 let (_, lasts, is_own) = LATE[reason];
                 let time = sent.start - lasts..sent.end + FLIGHT_TIME;
-                let mut suspects = (0..AGENTS.len()).filter(|&it| it == agent || !is_own);
-                counted[agent][reason] > spent[agent][reason]
-                    && suspects.any(|it| self.stalls.any_during(it, &time))
+                let mut suspects = agents().filter(|&it| it == agent || !is_own);
+                unspent[agent][reason] > 0 && suspects.any(|it| self.stalls.any_during(it, &time))
             });
-            found.map(|(agent, reason)| spent[agent][reason] += 1).is_some()
+            found.map(|(agent, reason)| unspent[agent][reason] -= 1).is_some()
         };
         let are_excused = lost.iter().all(&mut take_drop);
         if are_excused {
             println!("{} packets met a stall, and do not count", lost.len());
-            (self.spent, self.excuses) = (counted, self.excuses + 1);
+            // The drops up to an excuse account for nothing more.
+            self.agents.iter_mut().for_each(|it| it.unspent = Drops::default());
+            self.excuses += 1;
             assert!(self.excuses <= MAX_STALLS_EXCUSED, "the agents stall all the time");
         }
         are_excused
@@ -85,7 +126,6 @@ impl Losses {
     #[track_caller]
     pub fn receive(
         &mut self,
-        cloud: &Cloud,
         socket: &UdpSocket,
         mut sent: Range<Instant>,
         again: impl Fn(),
@@ -94,7 +134,7 @@ impl Losses {
             if let Some(datagram) = next_datagram(socket) {
                 return datagram;
             }
-            if self.are_excused(cloud, std::slice::from_ref(&sent)) {
+            if self.are_excused(std::slice::from_ref(&sent)) {
                 sent = timed(&again);
             }
             assert!(sent.end.elapsed() < PATIENCE, "a datagram was lost, and not in a stall");
@@ -103,21 +143,14 @@ impl Losses {
 
     /// The same for a datagram that has yet to be sent.
     #[track_caller]
-    pub fn pass(
-        &mut self,
-        cloud: &Cloud,
-        socket: &UdpSocket,
-        send: impl Fn(),
-    ) -> (Vec<u8>, SocketAddr) {
-        self.receive(cloud, socket, timed(&send), send)
+    pub fn pass(&mut self, socket: &UdpSocket, send: impl Fn()) -> (Vec<u8>, SocketAddr) {
+        self.receive(socket, timed(&send), send)
     }
 }
 
-fn drops(cloud: &Cloud) -> Drops {
-    AGENTS.map(|agent| {
-        let drops = cloud.counters(agent).unwrap_or_default()["drops"].take();
-        LATE.map(|(reason, ..)| drops[reason].as_u64().unwrap_or(0))
-    })
+fn drops(admin_socket: &Path) -> Option<Drops> {
+    let drops = ask(admin_socket, json!({"query": "counters"}))?["drops"].take();
+    Some(LATE.map(|(reason, ..)| drops[reason].as_u64().unwrap_or(0)))
 }
 
 /// `None` after [`SILENCE`].

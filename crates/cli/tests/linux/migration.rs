@@ -150,7 +150,7 @@ fn a_guest_keeps_its_connections_through_a_rollback_and_moves_that_nothing_recor
     site.hosts[1].start_agent(&mut site.cloud);
     site.cloud.settle();
     assert_alive(&connections, "after a rollback");
-    Echoes::assert_none_lost([inside, outside], &site.cloud, &mut losses);
+    Echoes::assert_none_lost([inside, outside], &mut losses);
 
     site.migrate(site.prepare());
     assert_alive(&connections, "before the activation");

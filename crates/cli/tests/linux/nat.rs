@@ -246,10 +246,10 @@ fn dns_runs_without_the_store(seconds: u32) {
         sleep(due.saturating_duration_since(Instant::now()).max(Duration::from_millis(15)));
         let (socket, query) = (UdpSocket::bind("0.0.0.0:0").unwrap(), number.to_be_bytes());
         let ask = || _ = socket.send_to(&query, (SERVER, 53)).unwrap();
-        let (heard, from) = losses.pass(&cloud, &resolver, ask);
+        let (heard, from) = losses.pass(&resolver, ask);
         assert_eq!(heard, query);
         let answer = || _ = resolver.send_to(&query, from).unwrap();
-        assert_eq!(losses.pass(&cloud, &socket, answer).0, query);
+        assert_eq!(losses.pass(&socket, answer).0, query);
     }
     println!("{} queries in {:.1?}", 40 * seconds, start.elapsed());
     assert_eq!(cloud.counters("host-0").unwrap()["gauges"]["nat_ports"], 512);
@@ -304,7 +304,7 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
         let report = loop {
             let (began, report) = (Instant::now(), guest.run(&command));
             let sent = vec![began..Instant::now(); report.matches("receive timeout").count()];
-            if sent.is_empty() || !losses.are_excused(&cloud, &sent) {
+            if sent.is_empty() || !losses.are_excused(&sent) {
                 break report;
             }
         };
@@ -324,7 +324,7 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
     });
     let mut losses = Losses::from_now(&cloud);
     let send = || _ = sockets[0].send_to(b"a", publics[1]).unwrap();
-    assert_eq!(losses.pass(&cloud, &sockets[1], send).1, publics[0]);
+    assert_eq!(losses.pass(&sockets[1], send).1, publics[0]);
 }
 
 #[test]

@@ -25,7 +25,8 @@ use crate::{
 #[test]
 fn an_idle_agent_is_not_taken_for_a_stalled_one() {
     let Some(cloud) = Cloud::start() else { return };
-    let stalls = Stalls::watch(&AGENTS.map(|agent| cloud.pid(agent)));
+    let stalls = Stalls::watch();
+    AGENTS.iter().for_each(|agent| stalls.add(cloud.pid(agent)));
     let mut suspects = Vec::from_iter(0..AGENTS.len());
     eventually("each has had a moment without a stall", || {
         let moment = timed(|| ());
@@ -53,9 +54,9 @@ fn a_stall_excuses_only_the_packet_that_met_it() {
     sleep(MAX_AGE + MAX_WAIT);
     resume(cloud.pid("host-0"));
     assert_eq!(next_datagram(&server), None);
-    assert!(!losses.are_excused(&cloud, &[before]));
-    eventually("the loss is excused", || losses.are_excused(&cloud, &during));
-    assert!(!losses.are_excused(&cloud, &during), "one drop has excused two losses");
+    assert!(!losses.are_excused(&[before]));
+    eventually("the loss is excused", || losses.are_excused(&during));
+    assert!(!losses.are_excused(&during), "one drop has excused two losses");
 }
 
 #[test]
@@ -70,7 +71,8 @@ fn a_short_stall_of_an_agent_with_a_light_load_loses_nothing() {
         let sent = timed(|| _ = client.send_to(b"?", (SERVER, OPEN_PORT)).unwrap());
         sleep(2 * MAX_WAIT);
         resume(cloud.pid("host-0"));
-        // A busy machine may have made the stall a long one.
+        // A busy machine may have made the stall a long one. It is over once the agent answers.
+        cloud.counters("host-0").unwrap();
         let was_short = sent.start.elapsed() < MAX_AGE / 2;
         assert!(next_datagram(&server).is_some() || !was_short);
     }

@@ -63,6 +63,10 @@ impl Site {
 
     fn await_hosts(&self) {
         for host in HOSTS {
+            // The report of an agent that was killed may still stand.
+            let path = format!("/meshgate/v1/hosts/{host}/query");
+            let query = Request::post(path, &json!({"query": "counters"}));
+            eventually("the running agent answers", || self.cloud.try_call(query.clone()).is_ok());
             eventually("the host reports its device", || {
                 let agent =
                     self.cloud.call(Request::get(format!("/v2.0/agents?host={host}")))["agents"][0]

@@ -353,21 +353,28 @@ pub fn listen(guest: &Guest) -> UdpSocket {
     socket
 }
 
-/// Sends to `address` from the outside for a while, and counts what each of `sockets` gets.
+/// Sends to `address` from the outside for a while. Gives each datagram that any of `sockets` gets
+/// meanwhile, late ones too, as that socket's index and the address that it was sent to.
+pub fn arrivals(cloud: &Cloud, address: Ipv4Addr, sockets: &[UdpSocket]) -> Vec<(usize, Ipv4Addr)> {
+    let caller = cloud.internet.inside(|| UdpSocket::bind((SERVER, 0)).unwrap());
+    let (mut all, mut called) = (Vec::new(), [0; 4]);
+    for _ in 0..50 {
+        caller.send_to(&address.octets(), (address, OPEN_PORT)).unwrap();
+        for (nth, socket) in sockets.iter().enumerate() {
+            all.extend(socket.receive(&mut called).map(|_| (nth, called.into())));
+        }
+    }
+    all
+}
+
+/// The same, as a count for each socket.
 pub fn received<const N: usize>(
     cloud: &Cloud,
     address: Ipv4Addr,
     sockets: &[UdpSocket; N],
 ) -> [usize; N] {
-    let caller = cloud.internet.inside(|| UdpSocket::bind((SERVER, 0)).unwrap());
-    let mut counts = [0; N];
-    for _ in 0..50 {
-        caller.send_to(b"for the new owner", (address, OPEN_PORT)).unwrap();
-        for (socket, count) in sockets.iter().zip(&mut counts) {
-            *count += usize::from(socket.receive(&mut [0; 32]).is_ok());
-        }
-    }
-    counts
+    let all = arrivals(cloud, address, sockets);
+    std::array::from_fn(|nth| all.iter().filter(|it| it.0 == nth).count())
 }
 
 #[test]

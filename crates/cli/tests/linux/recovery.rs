@@ -34,7 +34,7 @@ const ECHO_PORT: u16 = 51_820;
 const DEFAULT_HOLD_DOWN: &str = "--hold-down-ms=1200000";
 const GAP: Duration = Duration::from_millis(20);
 
-/// A server that answers each datagram with every address that its payload has ever come from. So a
+/// A server that answers each datagram with its number, and every address that its sender has ever come from. So a
 /// wrong translation shows later, even if the answer to it is lost. It ends when dropped.
 struct Mirror(#[allow(dead_code, reason = "it keeps the thread alive")] Arc<UdpSocket>);
 
@@ -45,12 +45,13 @@ impl Mirror {
         let socket = Arc::new(socket);
         let weak = Arc::downgrade(&socket);
         thread::spawn(move || {
-            let (mut seen, mut name) = (BTreeMap::<_, BTreeSet<_>>::new(), [0; 8]);
+            let (mut seen, mut asked) = (BTreeMap::<usize, BTreeSet<_>>::new(), [0; 64]);
             while let Some(socket) = weak.upgrade() {
-                if let Ok((_, from)) = socket.receive_from(&mut name) {
+                if let Ok((length, from)) = socket.receive_from(&mut asked) {
+                    let (name, round): (_, u64) = serde_json::from_slice(&asked[..length]).unwrap();
                     let sources = seen.entry(name).or_default();
                     sources.insert(from);
-                    drop(socket.send_to(json!(sources).to_string().as_bytes(), from));
+                    drop(socket.send_to(json!([round, sources]).to_string().as_bytes(), from));
                 }
             }
         });
@@ -63,6 +64,9 @@ struct Sender {
     socket: UdpSocket,
     name: usize,
     seen_as: BTreeSet<SocketAddr>,
+    /// How many datagrams it has sent, and the latest of those that was answered.
+    sent: u64,
+    answered: u64,
 }
 
 impl Sender {
@@ -70,17 +74,26 @@ impl Sender {
         let socket = guest.inside(|| UdpSocket::bind((guest.address(), port)).unwrap());
         socket.set_read_timeout(Some(GAP)).unwrap();
         static COUNT: AtomicUsize = AtomicUsize::new(0);
-        Self { socket, name: COUNT.fetch_add(1, Relaxed), seen_as: BTreeSet::new() }
+        Self {
+            socket,
+            name: COUNT.fetch_add(1, Relaxed),
+            seen_as: BTreeSet::new(),
+            sent: 0,
+            answered: 0,
+        }
     }
 
     /// Sends one datagram, and takes all the answers that have come.
     fn is_answered(&mut self) -> bool {
-        drop(self.socket.send_to(&self.name.to_be_bytes(), (SERVER, ECHO_PORT)));
+        self.sent += 1;
+        let datagram = json!([self.name, self.sent]).to_string();
+        drop(self.socket.send_to(datagram.as_bytes(), (SERVER, ECHO_PORT)));
         let (mut answer, mut is_answered) = ([0; 256], false);
         while let Ok(length) = self.socket.receive(&mut answer) {
-            self.seen_as
-                .extend(serde_json::from_slice::<Vec<SocketAddr>>(&answer[..length]).unwrap());
-            is_answered = true;
+            let (round, seen_as): (u64, Vec<SocketAddr>) =
+                serde_json::from_slice(&answer[..length]).unwrap();
+            self.seen_as.extend(seen_as);
+            (self.answered, is_answered) = (self.answered.max(round), true);
         }
         is_answered
     }
@@ -145,12 +158,13 @@ fn opens_new_connections(cloud: &Cloud, guest: &Guest, after: &str) {
 /// Returns once the host has refused some of the sender's datagrams, and the server has seen none.
 #[track_caller]
 fn is_refused(cloud: &Cloud, host: &str, sender: &mut Sender) {
-    // The answers that were on their way.
-    sender.is_answered();
+    // Answers to these may still be on their way.
+    let earlier = sender.sent;
     let refusals = || cloud.drops(host, &["unconfirmed"]).unwrap_or(0);
     let before = refusals();
     eventually("its flow is refused", || {
-        assert!(!sender.is_answered(), "it was translated: {:?}", sender.seen_as);
+        sender.is_answered();
+        assert!(sender.answered <= earlier, "it was translated: {:?}", sender.seen_as);
         refusals() > before
     });
 }

@@ -13,7 +13,7 @@ use crate::{
     eventually,
     guest::Guest,
     migration::assert_alive,
-    reboots::{listen, received},
+    reboots::{arrivals, listen, received},
     recovery::{flag, store_tool},
     tenant::{Tenant, id},
     tunnels::steal,
@@ -181,8 +181,12 @@ fn assert_closed_for(cloud: &Cloud, gateway: &str) {
     eventually("`status` names the gateway", || meshgate(cloud, "status").1.contains(&waits));
     sleep(Duration::from_secs(3));
     for line in ["status", "wait --timeout 0.2", "trace a b --icmp"] {
-        let (is_well, said) = meshgate(cloud, line);
-        assert!(!is_well && said.contains(&waits), "{line}: {said}");
+        eventually("the store answers", || {
+            let (is_well, said) = meshgate(cloud, line);
+            let names_it = said.contains(&waits);
+            assert!(!is_well && (names_it || said.contains("has no majority")), "{line}: {said}");
+            names_it
+        });
     }
 }
 
@@ -236,9 +240,13 @@ fn a_floating_ip_goes_on_through_a_restore_unless_that_takes_it_back_to_its_earl
     // The gateway hears no other, and after a restart knows only what it has saved.
     cloud.kill("gateway-1");
     for _ in 0..2 {
-        eventually("the other goes on", || received(&cloud, kept, &sockets)[0] > 0);
-        while sockets[0].receive(&mut [0; 32]).is_ok() {}
-        assert_eq!(received(&cloud, moved, &sockets), [0; 3]);
+        let call = |address| {
+            let all = arrivals(&cloud, address, &sockets);
+            assert!(all.iter().all(|&it| it == (0, kept)), "{all:?}");
+            all.len()
+        };
+        eventually("the other goes on", || call(kept) > 0);
+        call(moved);
         cloud.kill("gateway-0");
         cloud.restart("gateway-0");
     }

@@ -45,7 +45,7 @@ impl Drop for Daemon {
 
 fn keepalived(cloud: &Cloud, guest: &Guest, priority: u8, settings: &str) -> Daemon {
     let path = cloud.dir.path().join(&guest.name);
-    let common = "interface eth0\nversion 3\nvirtual_router_id 7\nadvert_int 0.1";
+    let common = "interface eth0\nversion 3\nvirtual_router_id 7\nadvert_int 1";
     fs::write(
         &path,
         format!("vrrp_instance a {{\n{common}\npriority {priority}\n{settings}\n}}\n"),

@@ -46,7 +46,7 @@ fn the_outside_cannot_use_the_tenants_addresses_or_the_pools() {
     // One host takes them in order, so a forged one that passed would be read first, and so would a copy.
     let first_heard = senders.each_ref().map(|sender| {
         let round = || forgers.iter().chain([sender]).for_each(send);
-        losses.pass(&cloud, &listener, round).1.ip()
+        losses.pass(&listener, round).1.ip()
     });
     assert_eq!(first_heard, genuine);
     assert_eq!(next_datagram(&listener), None);

@@ -51,9 +51,8 @@ struct Watched {
 }
 
 impl Stalls {
-    pub fn watch(pids: &[u32]) -> Self {
-        let watch = |&pid| Watched { pid, asleep_at: HashMap::new(), stalls: Vec::new() };
-        let all = Arc::new(Mutex::new(Vec::from_iter(pids.iter().map(watch))));
+    pub fn watch() -> Self {
+        let all = Arc::new(Mutex::new(Vec::new()));
         let shared = Arc::downgrade(&all);
         thread::spawn(move || {
             while let Some(all) = shared.upgrade() {
@@ -62,6 +61,10 @@ impl Stalls {
             }
         });
         Self(all)
+    }
+
+    pub fn add(&self, pid: u32) {
+        self.0.lock().unwrap().push(Watched { pid, asleep_at: HashMap::new(), stalls: Vec::new() });
     }
 
     /// Whether the `nth` process was held up at any point of that time.

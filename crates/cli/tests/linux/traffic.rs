@@ -101,7 +101,7 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
             let route = loop {
                 let (began, route) = (Instant::now(), guest.run(&command));
                 let sent = || began..Instant::now() - PROBE_WAIT;
-                if !route.contains('*') || !losses.are_excused(&cloud, &[sent()]) {
+                if !route.contains('*') || !losses.are_excused(&[sent()]) {
                     break route;
                 }
             };

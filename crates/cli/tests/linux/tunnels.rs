@@ -156,7 +156,8 @@ fn a_stolen_host_is_shut_out_even_when_its_name_is_enrolled_again() {
     let received = || cloud.counters("host-1").unwrap()["counters"]["vm_sent"].clone();
     let (delivered, refused) = (received(), drops(&cloud, "host-0", "retired"));
     assert!(!reaches(&honest, thief.address()));
-    assert!(drops(&cloud, "host-0", "retired") > refused && received() == delivered);
+    eventually("it is refused as retired", || drops(&cloud, "host-0", "retired") > refused);
+    assert_eq!(received(), delivered);
     eventually("the fleet's key is rotating", || {
         steal(&cloud, "host-0").is_some_and(|it| it.1[&TenantId::FLEET].keys.len() == 2)
     });

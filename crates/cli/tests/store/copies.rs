@@ -47,12 +47,10 @@ async fn a_member_that_was_sent_a_database_without_a_record_does_not_outvote_one
     let is_copied = async || !places(&database(&members, C), LOST_NAME).is_empty();
     eventually("the damage is copied", is_copied).await;
     members.serving(&[C]).await;
-    members.clear_log(sound);
-    // The first may have begun without C.
-    let has_compared = async || {
-        let log = members.log(sound);
-        log.contains(GIVES_WAY) || log.matches("no third decides").count() >= 2
-    };
+    let comparisons = || members.log(sound).matches("no third decides").count();
+    // The next may have begun without C.
+    let enough = comparisons() + 2;
+    let has_compared = async || members.log(sound).contains(GIVES_WAY) || comparisons() >= enough;
     eventually("it has compared with both", has_compared).await;
     assert!(!members.log(sound).contains(GIVES_WAY), "the sound database was given up");
 

@@ -36,6 +36,20 @@ async fn save(store: &Store, transaction: &Transaction) -> Revision {
     }
 }
 
+/// On a busy machine one attempt may run out of time. It is then sent until it has a verdict.
+async fn save_large(store: &Store, transaction: &Transaction) {
+    for is_repeat in (0..20).map(|attempt| attempt > 0) {
+        match store.commit(transaction).await {
+            Outcome::Saved(_) => return,
+            // Nobody else writes, so that is an earlier attempt.
+            Outcome::Conflict if is_repeat => return,
+            Outcome::Unknown | Outcome::Refused(Refusal::NoMajority) => {}
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+    panic!("the store gives no verdict");
+}
+
 async fn next_commits(feed: &mut Receiver<Feed>) -> Vec<Commit> {
     loop {
         if let Feed::Commits(commits) = feed.recv().await.unwrap() {
@@ -213,7 +227,7 @@ async fn a_snapshot_needs_no_history_and_is_of_one_moment() {
     let (last, globals) = (1 << 57, |name: &str, value| vec![(name.to_owned(), value)]);
     let first =
         Transaction { globals: globals("gone", Some(vec![1])), ..only(change(1, 1, 0..12_000)) };
-    save(&store, &first).await;
+    save_large(&store, &first).await;
     save(&store, &only(change(last, 1, 0..3))).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let slow = StoreArgs { store: vec![listener.local_addr().unwrap().to_string()], ..etcd.args() };

@@ -88,10 +88,7 @@ fn loss_under_each_fault_of_a_gateway() {
                 site.await_next_hops(&[0, 1, 2]);
                 sleep(Duration::from_secs(1));
             });
-            println!(
-                "{name:22} lost {:5} of {:6}; worst flow {:?}",
-                loss.lost, loss.sent, loss.worst
-            );
+            println!("{name:22} {loss}");
         }
     }
 }

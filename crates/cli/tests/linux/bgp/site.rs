@@ -18,6 +18,7 @@ use tempfile::TempDir;
 use crate::{
     cloud::{BORDER, Cloud},
     eventually,
+    losses::Losses,
     namespace::Namespace,
 };
 
@@ -133,9 +134,22 @@ impl Gateway {
 
     /// As `systemctl restart` does it.
     pub fn restart(&mut self) {
-        self.agent.signal(Signal::TERM);
-        assert!(self.agent.0.wait().unwrap().success());
+        self.stop(|| ());
         self.start_agent();
+    }
+
+    /// Calls `meanwhile` again and again, until the agent has ended.
+    pub fn stop(&mut self, mut meanwhile: impl FnMut()) {
+        self.agent.signal(Signal::TERM);
+        eventually("the gateway has stopped", || {
+            meanwhile();
+            self.agent.0.try_wait().unwrap().is_some()
+        });
+        assert!(self.agent.0.wait().unwrap().success());
+    }
+
+    pub fn have_watched(&self, losses: &mut Losses) {
+        losses.watch(self.agent.0.id(), &self.log.with_file_name("admin"));
     }
 }
 

@@ -1,7 +1,11 @@
 //! UDP flows through the gateways, whose every datagram is sent back and counted.
 
 use std::{
+    cell::Cell,
+    collections::BTreeSet,
+    fmt,
     net::{IpAddr, SocketAddr, UdpSocket},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +16,7 @@ use std::{
 
 use meshgate_testkit::Receive;
 
-use crate::{eventually, namespace::Namespace, tenant::OPEN_PORT};
+use crate::{eventually, losses::timed, namespace::Namespace, tenant::OPEN_PORT};
 
 /// So many that the border router's hash gives some to every gateway.
 const FLOWS_PER_PATH: usize = 8;
@@ -34,12 +38,14 @@ pub fn echo(machine: &Namespace, address: IpAddr) {
 pub struct Streams {
     sockets: Arc<[UdpSocket]>,
     gap: Duration,
+    /// How many have been sent.
+    rounds: Cell<u64>,
 }
 
-#[derive(Debug)]
 pub struct Loss {
-    pub sent: u32,
-    pub lost: u32,
+    pub sent: usize,
+    /// When each lost datagram left.
+    pub lost: Vec<Range<Instant>>,
     /// What the worst flow lost, as the time that it takes to send that.
     pub worst: Duration,
 }
@@ -57,26 +63,38 @@ impl Streams {
             });
             socket
         };
-        Self { sockets: paths.repeat(FLOWS_PER_PATH).iter().map(open).collect(), gap }
+        Self {
+            sockets: paths.repeat(FLOWS_PER_PATH).iter().map(open).collect(),
+            gap,
+            rounds: Cell::new(0),
+        }
     }
 
     pub fn loss_during(&self, act: impl FnOnce()) -> Loss {
         let (sockets, gap, stop) =
             (self.sockets.clone(), self.gap, Arc::new(AtomicBool::new(false)));
-        let is_over = stop.clone();
+        let (is_over, first) = (stop.clone(), self.rounds.get());
         let sender = thread::spawn(move || {
-            let (mut rounds, mut echoes, mut due) = (0, vec![0; sockets.len()], Instant::now());
+            // A datagram names its round. Each flow has those that have yet to come back.
+            let (mut rounds, mut due) = (Vec::new(), Instant::now());
+            let mut awaited = vec![BTreeSet::new(); sockets.len()];
             loop {
                 if !is_over.load(Relaxed) {
-                    sockets.iter().for_each(|socket| _ = socket.send(b"counted"));
-                    (rounds, due) = (rounds + 1, Instant::now().max(due + gap));
-                } else if echoes.iter().all(|&it| it == rounds) || due.elapsed() > LAST_ECHO {
-                    return (rounds, echoes);
+                    let round = first + rounds.len() as u64;
+                    let send = |socket: &UdpSocket| _ = socket.send(&round.to_be_bytes());
+                    rounds.push(timed(|| sockets.iter().for_each(send)));
+                    awaited.iter_mut().for_each(|it| _ = it.insert(round));
+                    due = Instant::now().max(due + gap);
+                } else if awaited.iter().all(BTreeSet::is_empty) || due.elapsed() > LAST_ECHO {
+                    return (rounds, awaited);
                 }
                 sleep(due.saturating_duration_since(Instant::now()).max(gap / 10));
-                for (socket, count) in sockets.iter().zip(&mut echoes) {
-                    while let Ok(length) = socket.receive(&mut [0; 8]) {
-                        *count += u32::from(length > 1);
+                for (socket, awaited) in sockets.iter().zip(&mut awaited) {
+                    let mut bytes = [0; 8];
+                    while let Ok(length) = socket.receive(&mut bytes) {
+                        let round = u64::from_be_bytes(bytes);
+                        let is_counted = length == bytes.len() && round >= first;
+                        assert!(!is_counted || awaited.remove(&round), "a datagram came twice");
                     }
                 }
             }
@@ -84,13 +102,19 @@ impl Streams {
         sleep(Duration::from_millis(200));
         act();
         stop.store(true, Relaxed);
-        let (rounds, echoes): (u32, _) = sender.join().unwrap();
-        let lost =
-            echoes.iter().map(|&it| rounds.checked_sub(it).expect("no datagram comes twice"));
+        let (rounds, lost) = sender.join().unwrap();
+        self.rounds.set(first + rounds.len() as u64);
+        let sent_at = |&round: &u64| rounds[(round - first) as usize].clone();
         Loss {
-            sent: rounds * echoes.len() as u32,
-            lost: lost.clone().sum(),
-            worst: gap * lost.max().unwrap(),
+            sent: rounds.len() * lost.len(),
+            worst: gap * lost.iter().map(BTreeSet::len).max().unwrap() as u32,
+            lost: lost.iter().flatten().map(sent_at).collect(),
         }
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "lost {:5} of {:6}; worst flow {:?}", self.lost.len(), self.sent, self.worst)
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     site::{SERVERS, Site},
-    streams::{Loss, Streams, echo},
+    streams::{Streams, echo},
 };
 use crate::{
     PATIENCE,
@@ -88,14 +88,14 @@ fn an_upgrade_costs_only_the_hosts_restarts_and_no_connection() {
     }));
 
     let mut step = |name: &str, act: &dyn Fn(&mut Site)| {
-        let Loss { sent, lost, worst } = streams.loss_during(|| {
+        let loss = streams.loss_during(|| {
             act(&mut site);
             // Hosts return to a gateway within 2 s.
             sleep(Duration::from_secs(3));
         });
-        println!("{name:22} lost {lost:5} of {sent:6}; worst flow {worst:?}");
+        println!("{name:22} {loss}");
         assert_alive(&connections, name);
-        worst
+        loss.worst
     };
     let control = step("control plane", &|site| {
         ["store", "relay", "api"].iter().for_each(|it| upgrade_processes(&mut site.cloud, it));

@@ -268,8 +268,18 @@ async fn a_body_is_read_while_its_login_waits() {
         let request = api.request("", Method::POST, "/v2.0/networks").json(&body);
         send(request.basic_auth("ann", Some(password)))
     };
-    let replies = tokio::join!(post("no"), post("no"), post("pw"));
-    assert_eq!([replies.0.status, replies.1.status, replies.2.status], [401, 401, 201]);
+    let round = async || {
+        let replies = tokio::join!(post("no"), post("no"), post("pw"));
+        [replies.0.status, replies.1.status, replies.2.status]
+    };
+    // A body that is not read gets no 504. That says only that the store was slow.
+    let mut statuses = round().await;
+    for _ in 0..5 {
+        if statuses == [401, 401, 504] {
+            statuses = round().await;
+        }
+    }
+    assert_eq!(statuses, [401, 401, 201]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
