@@ -25,8 +25,8 @@ pub(super) struct Downtime {
     pub victims: Vec<ProcessId>,
     pub span: Span,
     pub lost_disk: bool,
-    /// For a cut: when it was surely in force.
-    pub cut: Option<Span>,
+    /// They only lost their own way to the relays. A peer carries such an agent's stream.
+    pub is_cut: bool,
 }
 
 pub(super) async fn inflict_all(
@@ -49,8 +49,7 @@ pub(super) async fn inflict_all(
         let began = clock.now();
         let done =
             inflict(cluster, planned.kind, victims.clone(), clock.instant(planned.until)).await;
-        let in_force = done.with_context(|| format!("cannot inflict fault {index}"))?;
-        let cut = (planned.kind == FaultKind::Cut).then_some((clock.at(in_force), planned.until));
+        done.with_context(|| format!("cannot inflict fault {index}"))?;
         let ended = clock.now();
         spoke.say(Up::FaultOver { fault: index, at: ended });
         let victims = if matches!(planned.kind, FaultKind::Lose(_) | FaultKind::Delay(_)) {
@@ -59,7 +58,8 @@ pub(super) async fn inflict_all(
             victims
         };
         let lost_disk = matches!(planned.kind, FaultKind::Kill(Disk::Empty | Disk::Old));
-        Ok(Downtime { victims, span: (began, ended), lost_disk, cut })
+        let is_cut = planned.kind == FaultKind::Cut;
+        Ok(Downtime { victims, span: (began, ended), lost_disk, is_cut })
     };
     try_join_all((0..).zip(faults).map(&play)).await
 }
@@ -111,17 +111,15 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
     }
 }
 
-/// Returns from when it was in force, once it is over.
+/// Returns once it is over.
 async fn inflict(
     cluster: &Cluster,
     kind: FaultKind,
     victims: Vec<ProcessId>,
     until: Instant,
-) -> Result<Instant> {
+) -> Result<()> {
     let fault = match kind {
-        FaultKind::Slow(factor) => {
-            return cluster.slow(victims, factor, until).await.map(|()| until);
-        }
+        FaultKind::Slow(factor) => return cluster.slow(victims, factor, until).await,
         FaultKind::Kill(disk) => {
             let disk = match disk {
                 Disk::Kept => launcher::Disk::Kept,
@@ -137,9 +135,8 @@ async fn inflict(
         FaultKind::Lose(share) => launcher::Fault::Lose { share },
     };
     cluster.begin(&fault).await?;
-    let in_force = Instant::now();
     tokio::time::sleep_until(until.into()).await;
-    cluster.end(&fault).await.map(|()| in_force)
+    cluster.end(&fault).await
 }
 
 /// An agent injects a `lose` itself, on its tunnel. What it sent on a further socket would escape.

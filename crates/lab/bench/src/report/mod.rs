@@ -140,7 +140,7 @@ impl Spread {
 }
 
 /// The recovery from a power cut. Times count from when the processes are started again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PowerCut {
     pub at_s: f64,
     pub label: String,
@@ -150,7 +150,7 @@ pub struct PowerCut {
 }
 
 /// When each VM had its first answer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FirstAnswers {
     pub first: f64,
     pub p50: f64,

@@ -14,6 +14,9 @@ use crate::{
 /// A few retransmissions say nothing about a tenant with few connections.
 const FEW_MISSES: f64 = 10.0;
 
+/// The promised time from the return of power until every VM talks. Drops are excused until they do.
+const DARK_MS: f64 = 30_000.0;
+
 /// Each in words.
 pub(super) fn missed(plan: &Plan, report: &Report, stats: &Stats) -> Vec<String> {
     let (limits, mut missed) = (&report.limits, Vec::new());
@@ -27,9 +30,12 @@ pub(super) fn missed(plan: &Plan, report: &Report, stats: &Stats) -> Vec<String>
         missed.push("a new load balancer carried nothing".to_owned());
     }
 
-    for cut in report.power_cuts.iter().filter(|it| it.to_vm_ms.never + it.to_outside_ms.never > 0)
-    {
-        missed.push(format!("some VMs never talked again after the power cut at {} s", cut.at_s));
+    for cut in &report.power_cuts {
+        let last = cut.to_vm_ms.last.max(cut.to_outside_ms.last);
+        if last > DARK_MS {
+            let (at, took) = (cut.at_s, millis(last));
+            missed.push(format!("after the power cut at {at} s, the last VM talked again: {took}"));
+        }
     }
 
     // A tenant that floods may pay for it.
@@ -83,7 +89,7 @@ mod tests {
     use meshgate_workload::Spec;
 
     use super::*;
-    use crate::report::WeightedSpread;
+    use crate::report::{FirstAnswers, PowerCut, WeightedSpread};
 
     fn missed_with(spoil: impl Fn(&mut Report, &mut Stats)) -> usize {
         let plan = Plan::new(Spec::load("name = 'test'", 0.001, &[]).unwrap()).unwrap();
@@ -91,6 +97,15 @@ mod tests {
         report.connections.first_try_share = 0.99;
         spoil(&mut report, &mut stats);
         missed(&plan, &report, &stats).len()
+    }
+
+    #[test]
+    fn a_power_cut_may_leave_vms_dark_for_30_s() {
+        for (last, count) in [(30_000.0, 0), (30_001.0, 1), (NEVER_MS, 1)] {
+            let to_outside_ms = FirstAnswers { last, ..FirstAnswers::default() };
+            let cut = PowerCut { to_outside_ms, ..PowerCut::default() };
+            assert_eq!(missed_with(|report, _| report.power_cuts.push(cut.clone())), count);
+        }
     }
 
     #[test]

@@ -204,9 +204,7 @@ impl Run<'_> {
             changes_probed: probed.count() as u64,
             changes_timed,
             is_idle: self.plan.is_idle(),
-            escape: [&self.sum.applies.past_cuts, &self.sum.uncovered_sockets]
-                .into_iter()
-                .find_map(|it| it.examples.first().cloned()),
+            escape: self.sum.uncovered_sockets.examples.first().cloned(),
         }
     }
 

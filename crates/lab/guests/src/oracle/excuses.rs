@@ -166,7 +166,8 @@ impl Facts {
                 (self.chance_to_lose(share, tries) > BAD_LUCK).then_some(Excuse::Loss)
             }
             _ if !outage.hits(&self.hosts(call, path)) => None,
-            // A host without a control plane must carry on with the config that it has.
+            // Until a peer carries its stream, a host must carry on with the config that it has.
+            FaultKind::Cut if span.from > outage.span.from + APPLY_LIMIT => None,
             FaultKind::Cut if !self.needs_config_after(call, outage.span.from, path) => None,
             _ => Some(Excuse::HostFault),
         }

@@ -225,6 +225,8 @@ impl Facts {
             (_, Victims::Control(target)) => {
                 matches!(target, StoreMajority | StoreAll | ControlAll)
             }
+            // A peer carries the agent's stream.
+            (FaultKind::Cut, _) => false,
             _ => {
                 outage.hits_gateway && call.needs_gateway() || outage.hits(&self.hosts(call, span))
             }

@@ -6,18 +6,19 @@ use meshgate_workload::ipv4_of;
 
 use super::{IP_BYTES, RST, TCP, TCP_BYTES, checksum, ipv6, pseudo_header};
 
-/// If this is one, and whole: the guest's own port, and the other end.
-pub(crate) fn parse(packet: &[u8]) -> Option<(u16, SocketAddrV4)> {
-    let (length, protocol, source) = match ipv6::ends(packet) {
-        Some([source, _]) => (ipv6::HEADER_BYTES, packet[6], ipv4_of(source)),
-        None => (IP_BYTES, *packet.get(9)?, Ipv4Addr::from(*packet.get(12..)?.first_chunk::<4>()?)),
+/// If this is one, and whole: its source and its destination.
+pub(crate) fn parse(packet: &[u8]) -> Option<[SocketAddrV4; 2]> {
+    let address = |at: usize| Some(Ipv4Addr::from(*packet.get(at..)?.first_chunk::<4>()?));
+    let (length, protocol, ends) = match ipv6::ends(packet) {
+        Some(ends) => (ipv6::HEADER_BYTES, packet[6], ends.map(ipv4_of)),
+        None => (IP_BYTES, *packet.get(9)?, [address(12)?, address(16)?]),
     };
     let (ip, tcp) = packet.split_at_checked(length)?;
     let tcp: &[u8; TCP_BYTES] = tcp.try_into().ok()?;
     let is_reset = protocol == TCP && tcp[13] & RST != 0;
     let port = |index: usize| u16::from_be_bytes(tcp.as_chunks().0[index]);
     (is_reset && checksum(tcp, pseudo_header(ip, TCP_BYTES)) == 0)
-        .then(|| (port(1), SocketAddrV4::new(source, port(0))))
+        .then(|| [0, 1].map(|end| SocketAddrV4::new(ends[end], port(end))))
 }
 
 #[cfg(test)]

@@ -309,10 +309,11 @@ impl Connections {
     }
 
     /// A reset has come for a guest's own port, from that end. One that answers no SYN does not end a handshake.
-    pub fn note_reset(&mut self, socket: (Party, u16, SocketAddrV4)) {
-        if let Some(&slot) = self.bound.get(&socket) {
-            self[slot].is_reset |= self[slot].turn != Some(Turn::Syn);
-        }
+    /// Returns whether the guest has called from there.
+    pub fn note_reset(&mut self, socket: (Party, u16, SocketAddrV4)) -> bool {
+        let Some(&slot) = self.bound.get(&socket) else { return false };
+        self[slot].is_reset |= self[slot].turn != Some(Turn::Syn);
+        true
     }
 
     /// Those that belong to VMs.

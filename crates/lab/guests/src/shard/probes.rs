@@ -300,7 +300,11 @@ impl Shard {
             Some(attempt) => attempt.answered = Some(self.now),
             None => return,
         }
-        if prober.due == NEVER && prober.effect().is_none() {
+        // After a long outage the pauses are long too, so the rest of the run follows a pass at once.
+        let is_last = (attempt - prober.refused) as usize + 1 == prober.attempts.len();
+        let is_late = prober.started.is_some_and(|at| self.now - at > SECOND);
+        let confirms = is_last && is_late && prober.action.opens();
+        if (prober.due == NEVER || confirms) && prober.effect().is_none() {
             self.probe_now(id);
         }
     }

@@ -57,8 +57,8 @@ pub struct Trip {
     pub delay: Time,
     /// A host that delivers it to its VM as well.
     pub also_on: Option<HostIx>,
-    /// A bare reset comes just before it.
-    pub follows_reset: bool,
+    /// A bare reset to this address comes just before it.
+    pub follows_reset: Option<SocketAddrV4>,
     /// By how much its TTL falls.
     pub routers: u8,
     /// What happens to its bytes: a VM's frame, or a server's packet.
@@ -272,7 +272,7 @@ impl<'a> Fabric<'a> {
             copies,
             delay: 0,
             also_on: None,
-            follows_reset: false,
+            follows_reset: None,
             routers,
             spoil: |_| {},
         };
@@ -306,14 +306,14 @@ impl<'a> Fabric<'a> {
             );
         }
         let start = bytes.len();
-        let mut reset = bytes.clone();
-        crate::packet::reset::write(&mut reset, segment.source, segment.destination);
+        let (mut reset, reset_to) = (bytes.clone(), follows_reset.unwrap_or(segment.destination));
+        crate::packet::reset::write(&mut reset, segment.source, reset_to);
         segment.write(self.world.ipv6_ends(&segment), &mut bytes);
         lower_ttl(&mut bytes[start..], routers);
         spoil(&mut bytes[start.saturating_sub(14)..]);
         let shard =
             to.vm().map_or(self.world.home(to), |_| self.world.shard_map.shard_of_host(agent));
-        self.in_flight.extend(follows_reset.then_some((shard, agent, reset)));
+        self.in_flight.extend(follows_reset.map(|_| (shard, agent, reset)));
         self.in_flight.push_back((shard, agent, bytes));
     }
 }

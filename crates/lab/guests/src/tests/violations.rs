@@ -54,8 +54,15 @@ fn is_outbound(trip: &Trip) -> bool {
 #[test]
 fn a_reset_is_a_violation_only_if_it_ends_a_connection_that_works() {
     let is_tcp = |trip: &Trip| trip.segment.protocol == Protocol::Tcp;
-    assert_eq!(once(Turn::Reply, is_tcp, |trip| trip.follows_reset = true), [BrokenConnections]);
-    assert_eq!(once(Turn::SynAck, is_tcp, |trip| trip.follows_reset = true), []);
+    let reset = |trip: &mut Trip| trip.follows_reset = Some(trip.segment.destination);
+    assert_eq!(once(Turn::Reply, is_tcp, reset), [BrokenConnections]);
+    assert_eq!(once(Turn::SynAck, is_tcp, reset), []);
+}
+
+#[test]
+fn a_reset_for_another_vms_address_is_a_leak() {
+    let reset = |trip: &mut Trip| trip.follows_reset = "10.255.255.9:5".parse().ok();
+    assert_eq!(once(Turn::Reply, is_largest_tenants, reset), [Leaked]);
 }
 
 #[test]

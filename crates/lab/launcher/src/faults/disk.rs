@@ -29,11 +29,13 @@ pub enum Disk {
 
 impl Disk {
     /// An agent would otherwise restart from the config log in its `runtime` folder, and never read
-    /// such a disk. The rollback guard stays.
-    pub(super) fn drop_config_log(self, runtime: &Path) {
+    /// such a disk. A gateway's record of NAT is a file of flows, and goes too. The rollback guard stays.
+    pub(super) fn drop_running_state(self, runtime: &Path) {
         if self != Self::Kept {
-            // A store member has none.
-            let _ = fs::remove_file(runtime.join("config.log"));
+            for name in ["config.log", "nat_record.table"] {
+                // Not every role has them.
+                let _ = fs::remove_file(runtime.join(name));
+            }
         }
     }
 

@@ -166,7 +166,7 @@ impl Cluster {
         (conditions.told_cut, conditions.told_loss, conditions.told_delay) = (false, 0.0, None);
         self.blocking_on(member, move |_, member| {
             member.process.lock().kill();
-            member.launch.runtime_dir.iter().for_each(|runtime| disk.drop_config_log(runtime));
+            member.launch.runtime_dir.iter().for_each(|runtime| disk.drop_running_state(runtime));
             disk.lose_memory(&member.launch)?;
             member.launch.data_dir.iter().try_for_each(|data| disk.install(data))
         })

@@ -48,8 +48,6 @@ pub(crate) struct Applies {
     pub by_ack: BTreeMap<u32, Applied>,
     pub late: Findings,
     pub out_of_order: Findings,
-    /// Changes that reached an agent while it was to be cut off.
-    pub past_cuts: Findings,
     /// Of those that were late.
     pub sightings: Sightings,
     /// One machine's own. They are not merged.
@@ -63,7 +61,6 @@ impl Applies {
         }
         self.late.merge(other.late);
         self.out_of_order.merge(other.out_of_order);
-        self.past_cuts.merge(other.past_cuts);
         self.sightings.merge(other.sightings);
     }
 }
@@ -87,9 +84,7 @@ struct Agent<'a> {
     name: &'a str,
     /// When it was down or cut off.
     own_stops: Vec<Span>,
-    /// When it was surely cut off.
-    cuts: Vec<Span>,
-    /// Those, and the outages, in order.
+    /// When its 3 s did not run, in order. They run in a cut, since a peer carries its stream.
     stops: Vec<Span>,
     holds: HashMap<TenantId, Version>,
     /// The highest versions that its present disk has seen.
@@ -133,19 +128,18 @@ impl<'a> Checker<'a> {
         plan_time: impl Fn(u64) -> Micros,
     ) {
         let own_stops: Vec<_> = downtime.iter().map(|down| down.span).collect();
-        let mut stops = [&own_stops[..], &self.ending.outages].concat();
+        let mut stops = self.ending.outages.clone();
+        stops.extend(downtime.iter().filter(|down| !down.is_cut).map(|down| down.span));
         stops.sort_unstable();
         let mut needs = self.by_needy_host.remove(&index).unwrap_or_default();
         // A VM may come and go unseen while its host is away.
         needs.retain(|&ack| {
             stopped(&stops, self.ack(ack).at, self.ack(ack).at + APPLY_DEADLINE) == 0
         });
-        let cuts = downtime.iter().filter_map(|down| down.cut).collect();
         let mut agent = Agent {
             index,
             name,
             own_stops,
-            cuts,
             stops,
             holds: HashMap::default(),
             highest: HashMap::default(),
@@ -234,17 +228,6 @@ impl<'a> Checker<'a> {
             let sighting =
                 || Sighting { from: since, until, agents, outside: None, needs_gateway: false };
             self.found.sightings.add(Violation::AppliedLate, sighting);
-        }
-        if let Some(at) = applied_at
-            && agent.cuts.iter().any(|&(from, to)| (from + SECOND..to).contains(&at))
-        {
-            self.found.past_cuts.add(|| {
-                format!(
-                    "{} applied a change at {:.3} s, while it was to be cut off",
-                    agent.name,
-                    seconds(at)
-                )
-            });
         }
         let connected = !agent.own_stops.iter().any(|&(from, to)| from <= until && ack.at <= to);
         let took = if applied_at.is_none() && lag > APPLY_DEADLINE { Micros::MAX } else { lag };

@@ -19,7 +19,7 @@ fn restart(second: u64) -> ApplyRecord {
 }
 
 fn down(from: u64, to: u64, lost_disk: bool) -> Downtime {
-    Downtime { victims: Vec::new(), span: (from * SECOND, to * SECOND), lost_disk, cut: None }
+    Downtime { victims: Vec::new(), span: (from * SECOND, to * SECOND), lost_disk, is_cut: false }
 }
 
 #[derive(Default)]
@@ -74,6 +74,14 @@ fn the_clock_stops_once_for_overlapping_faults() {
     let case = Case { outages, downtime: vec![down(11, 20, false)], ..Case::default() };
     assert_eq!(case.of(&[at(0, 4), at(27, 5)]), (Some(0), 0, 0));
     assert_eq!(case.of(&[at(0, 4), at(28, 5)]), (Some(0), 1, 0));
+}
+
+#[test]
+fn a_host_that_is_cut_off_from_the_relays_has_three_seconds_too() {
+    let cut = Downtime { is_cut: true, ..down(8, 30, false) };
+    let case = Case { downtime: vec![cut], ..Case::default() };
+    assert_eq!(case.of(&[at(0, 4), at(13, 5)]).1, 0);
+    assert_eq!(case.of(&[at(0, 4), at(14, 5)]).1, 1);
 }
 
 #[test]
