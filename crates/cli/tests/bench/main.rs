@@ -2,7 +2,7 @@
 //!
 //! A busy machine can make anything late. So a test asserts what does not depend on time, and ensures the rest.
 
-#![allow(clippy::unwrap_used, reason = "test helpers")]
+#![allow(clippy::unwrap_used, clippy::panic, reason = "test helpers")]
 
 mod starvation;
 
