@@ -7,9 +7,9 @@ use meshgate_model::{Id, TenantId};
 use crate::{
     Caller, Edit, Resource, Role, Tenant,
     http::Result,
-    invariants::external_users,
+    invariants::{external_users, translations},
     ranges,
-    resources::{lbaas, rbac, routers::gateway},
+    resources::{floating_ips, lbaas, rbac, routers::gateway},
     sharing,
     state::{
         Access, Key, Log, Network, Policy, Port, Router, Subnet,
@@ -50,6 +50,8 @@ pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
     });
     let routers = tenant.all::<Router>().filter(|(_, it)| has_former_address(it));
     let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0)).chain(routers.map(|it| it.0));
+    let vips = tenant.all::<Balancer>().map(|it| it.1.object.port);
+    let ids = ids.chain(vips.filter(|&it| translations::orphans(tenant, it).next().is_some()));
     let ids = ids.chain(external_users::outdated(tenant));
     ids.chain(balancers.map(|it| it.0)).chain(members.map(|it| it.0)).collect()
 }
@@ -82,6 +84,11 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
         Some(Resource::Router(router)) if let Some(old) = router.ipv6_gateway => {
             gateway::take_address(edit, id, &member_of(edit), old)?;
             ranges::match_count(edit, id)?;
+        }
+        Some(Resource::Port(_)) => {
+            for public in Vec::from_iter(translations::orphans(edit, id).map(|it| it.public)) {
+                floating_ips::stop_translating(edit, id, public);
+            }
         }
         Some(Resource::Log(_)) => edit.remove(id),
         Some(Resource::Subnet(_) | Resource::SubnetPool(_)) => external_users::mend(edit, id),

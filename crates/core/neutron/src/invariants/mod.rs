@@ -11,6 +11,7 @@ mod former_subnets;
 mod ports;
 mod revisions;
 mod servers;
+pub(crate) mod translations;
 
 use meshgate_model::Id;
 
@@ -42,7 +43,10 @@ impl Edit<'_> {
         ports.iter().try_for_each(|(&id, old)| self.follow(id, old.as_deref()))?;
         sharing::settle(self)?;
         contested::check(self)?;
-        self.unsettled().try_for_each(|(id, old)| require_unnamed(self, id, old))?;
+        for (id, old) in self.unsettled() {
+            require_unnamed(self, id, old)?;
+            translations::check(self, id, old)?;
+        }
         revisions::raise(self);
         self.mark_settled();
         Ok(())

@@ -100,7 +100,8 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         (None, Some(address)) => Err(address.invalid("It cannot be specified without a port_id")),
         // An empty body disassociates too, as in Neutron.
         (None, None) if fields.get("port_id").is_some() || fields.names().next().is_none() => {
-            disassociate(edit, id)
+            disassociate(edit, id);
+            Ok(())
         }
         (None, None) => Ok(()),
     }
@@ -143,7 +144,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
     require_no_forwardings(edit, id)?;
     require_no_translation(&holder, floating.public, association)?;
     let holder = is_remote.then(|| holder.into_owned());
-    disassociate(edit, id)?;
+    disassociate(edit, id);
     if let Some(holder) = holder {
         return sharing::floating::associate(edit, id, (&holder, association));
     }
@@ -192,17 +193,19 @@ fn require_no_forwardings(tenant: &Tenant, id: Id) -> Result<()> {
     Ok(())
 }
 
-fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
-    let mut floating: FloatingIp = edit.copy(id)?;
-    let Some(old) = floating.association.take() else {
-        edit.put(id, FloatingIp { remote: None, ..floating });
-        return Ok(());
-    };
-    let mut port: Port = edit.copy(old.port)?;
-    port.detail_mut().floating.retain(|via| via.public != floating.public.address);
-    edit.put(old.port, port);
-    edit.put(id, floating);
-    Ok(())
+fn disassociate(edit: &mut Edit<'_>, id: Id) {
+    let Ok(floating) = edit.copy::<FloatingIp>(id) else { return };
+    if let Some(old) = floating.association {
+        stop_translating(edit, old.port, floating.public.address.into());
+    }
+    edit.put(id, FloatingIp { association: None, remote: None, ..floating });
+}
+
+pub(crate) fn stop_translating(edit: &mut Edit<'_>, id: Id, public: IpAddr) {
+    if let Ok(mut port) = edit.copy::<Port>(id) {
+        port.detail_mut().floating.retain(|via| via.public != public);
+        edit.put(id, port);
+    }
 }
 
 pub(crate) fn translation(public: PublicAddress, to: Association) -> Floating {
@@ -259,7 +262,7 @@ pub fn any_names(tenant: &Tenant, id: Id) -> bool {
 /// Detaches all that leads to a port that is being deleted.
 pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
     for id in edit.ids(Key::Names(port, Kind::FloatingIp)).collect::<Vec<_>>() {
-        disassociate(edit, id)?;
+        disassociate(edit, id);
     }
     sharing::floating::release_port(edit, port);
     forwardings::delete_all_naming(edit, port)
@@ -267,13 +270,13 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     require_no_forwardings(edit, id)?;
-    disassociate(edit, id)?;
-    delete_idle(edit, id);
+    remove(edit, id);
     Ok(())
 }
 
-/// Deletes a floating IP that leads nowhere.
-pub(crate) fn delete_idle(edit: &mut Edit<'_>, id: Id) {
+/// Deletes a floating IP that has no port forwarding.
+pub(crate) fn remove(edit: &mut Edit<'_>, id: Id) {
+    disassociate(edit, id);
     let Some(&FloatingIp { public, was_remote, .. }) = edit.get(id) else { return };
     let address = public.address;
     match was_remote {

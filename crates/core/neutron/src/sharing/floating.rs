@@ -8,7 +8,9 @@ use meshgate_model::{Id, ObjectRef};
 use crate::{
     Cloud, Edit, Error, Guard, Resource, Shared, Tenant,
     http::Result,
-    resources::floating_ips::{already_associated, require_no_translation, translation},
+    resources::floating_ips::{
+        already_associated, require_no_translation, stop_translating, translation,
+    },
     state::{
         Association, DeletedFloatingIp, FloatingCopy, FloatingIp, Key, Kind, Port, PublicAddress,
         RemoteAssociation,
@@ -161,10 +163,7 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
 
 fn remove_copy(edit: &mut Edit<'_>, id: Id) {
     let Some(&FloatingCopy { address, of, .. }) = edit.get(id) else { return };
-    if let Some(mut port) = edit.get::<Port>(of.to.port).cloned() {
-        port.detail_mut().floating.retain(|via| via.public != address);
-        edit.put(of.to.port, port);
-    }
+    stop_translating(edit, of.to.port, address.into());
     edit.remove(id);
 }
 

@@ -1,7 +1,7 @@
 //! Other projects' floating IPs go with their external network.
 //!
-//! The network goes first, so a refused deletion costs nobody an address. It had no router, and can get none,
-//! so those floating IPs lead nowhere and never will.
+//! The network goes first, so a refused deletion costs nobody an address. Those floating IPs lead nowhere, and never
+//! will, since the network had no router and can get none.
 
 use std::{collections::BTreeMap, net::Ipv4Addr};
 
@@ -14,12 +14,13 @@ use crate::{
     state::{FloatingIp, Key, Recall},
 };
 
-/// Other tenants' floating IPs on one of this tenant's networks.
+/// Other tenants' idle floating IPs on one of this tenant's networks. A public VIP is in use without any gateway.
 pub fn foreign(edit: &Edit<'_>, network: Id) -> BTreeMap<Ipv4Addr, ObjectRef> {
     let (network, mut found) = (edit.object_ref(network), BTreeMap::new());
     for tenant in edit.external_users().iter().filter(|it| it.id() != edit.id()) {
         let on_it = tenant.all::<FloatingIp>().filter(|(_, it)| it.public.network == network);
-        found.extend(on_it.map(|(id, it)| (it.public.address, tenant.object_ref(id))));
+        let idle = on_it.filter(|(_, it)| it.association.is_none());
+        found.extend(idle.map(|(id, it)| (it.public.address, tenant.object_ref(id))));
     }
     found
 }
@@ -58,6 +59,6 @@ pub(super) fn obey(edit: &mut Edit<'_>, id: Id) {
         .get(id)
         .and_then(|it: &FloatingIp| edit.others(Guard::Refresh).tenant(it.public.network.tenant));
     if owner.is_some_and(|it| is_recalled(&it, edit, edit.object_ref(id))) {
-        floating_ips::delete_idle(edit, id);
+        floating_ips::remove(edit, id);
     }
 }

@@ -1,5 +1,7 @@
 //! What must hold after any write, whichever way that has reached a resource.
 
+use meshgate_model::{Epoch, ObjectRef};
+use meshgate_neutron::{Draft, Edit, Response, state::Router};
 use serde_json::{Value, json};
 
 use crate::{
@@ -190,4 +192,30 @@ fn a_floating_ip_that_loses_a_port_abroad_has_a_new_revision() {
         api.create("floatingip", json!({"floating_network_id": api.public, "port_id": port}));
     api.delete(&format!("ports/{port}"));
     assert_eq!(api.show("floatingip", &floating)["revision_number"], 2);
+}
+
+#[test]
+fn no_write_gives_up_a_public_address_that_a_port_still_translates() {
+    let mut api = Api::new();
+    let Routed { network, router, .. } = api.routed("10.1.0.0/24");
+    let bound = json!({"network_id": network, "binding:host_id": "host-1", "project_id": "alice"});
+    let [port, other] = [(); 2].map(|()| api.sign_in("admin").create("port", bound.clone()));
+    assert!(!api.sent(&other).1.ranges.is_empty());
+    let floating = json!({"floating_network_id": api.public, "port_id": port});
+    let floating = api.sign_in("alice").create("floatingip", floating);
+    let [floating, router] =
+        [floating, router].map(|it| ObjectRef::from_uuid(it.parse().unwrap()).unwrap());
+    let mut draft = Draft::begin(api.cloud.tenants[&router.tenant].clone(), Epoch(0));
+    let mut refusal = |work: &dyn Fn(&mut Edit<'_>)| {
+        let done = draft.attempt(&api.cloud, &mut api.cloud.addresses.clone(), |edit| {
+            work(edit);
+            Ok(())
+        });
+        String::from_utf8(Response::from(done.unwrap_err()).body.to_vec()).unwrap()
+    };
+    assert!(refusal(&|edit| edit.remove(floating.id)).contains("still leads to a port"));
+    let disconnect = |edit: &mut Edit<'_>| {
+        edit.put(router.id, Router { gateway: None, ..edit.get(router.id).cloned().unwrap() })
+    };
+    assert!(refusal(&disconnect).contains("still leads to a port"));
 }

@@ -3,7 +3,10 @@
 use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction};
 use meshgate_neutron::{
     Resource, Tenant,
-    state::{Key, Kind, Network, Subnet, lbaas::Member},
+    state::{
+        Key, Kind, Network, Port, Subnet,
+        lbaas::{Balancer, Member},
+    },
 };
 use serde_json::{Value, json};
 
@@ -182,4 +185,37 @@ fn gateways_are_told_who_may_use_an_ipv6_pool_only_if_it_is_private() {
         );
         assert_eq!(users(rig, prefix), expected);
     }
+}
+
+/// Returns the path of a balancer of project `a`, whose VIP is on the external network.
+fn public_balancer(rig: &mut Rig) -> String {
+    rig.confirm(&GATEWAYS);
+    let body = json!({"loadbalancer": {"vip_network_id": rig.public}});
+    let made = rig.call("a", "POST", "lbaas/loadbalancers", body);
+    format!("lbaas/loadbalancers/{}", made["id"].as_str().unwrap())
+}
+
+#[test]
+fn an_external_network_is_not_deleted_under_another_projects_public_vip() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (balancer, network) = (public_balancer(&mut rig), format!("networks/{}", rig.public));
+    let deletion = write("admin", "DELETE", &network, Value::Null, None);
+    assert_eq!(rig.run(0, deletion).response.status, 409);
+    rig.call("a", "DELETE", &balancer, Value::Null);
+    rig.call("admin", "DELETE", &network, Value::Null);
+}
+
+#[test]
+fn a_public_vip_that_has_lost_its_address_translates_nothing_and_can_be_deleted() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let path = public_balancer(&mut rig);
+    let floating = tenant(&mut rig, "a").ids(Key::Kind(Kind::FloatingIp)).next().unwrap();
+    damage(&mut rig, "a", vec![(floating, None)]);
+    mend(&mut rig);
+    let mended = tenant(&mut rig, "a");
+    assert!(mended.all::<Port>().all(|it| !it.1.object.is_called_from_outside()));
+    assert!(mended.all::<Balancer>().all(|it| it.1.object.floating.is_none()));
+    assert_eq!(rig.get("a", &path)["provisioning_status"], "ERROR");
+    rig.call("a", "DELETE", &path, Value::Null);
+    assert_eq!(tenant(&mut rig, "a").count(Kind::Network), 0);
 }

@@ -126,6 +126,11 @@ pub fn address_of(tenant: &Tenant, balancer: &Balancer) -> Option<PublicAddress>
     Some(tenant.get::<FloatingIp>(balancer.public_vip?)?.public)
 }
 
+/// Whether release 0.5.0 has deleted that address with its network. The balancer is then of no further use.
+pub fn has_lost_address(tenant: &Tenant, balancer: &Balancer) -> bool {
+    balancer.public_vip.is_some() && address_of(tenant, balancer).is_none()
+}
+
 /// Applies `vip_qos_policy_id`, which is the floating IP's policy.
 pub fn assign_qos(edit: &mut Edit<'_>, floating_ip: Id, call: Call<'_>) -> Result<()> {
     let Some(policy) = call.fields.get("vip_qos_policy_id") else { return Ok(()) };
@@ -145,7 +150,7 @@ pub fn qos_of(tenant: &Tenant, balancer: &Balancer) -> Option<Id> {
 /// Removes those parts, once the balancer's own ports have gone.
 pub fn remove(edit: &mut Edit<'_>, balancer: &Balancer, caller: &Caller) -> Result<()> {
     let Some(floating_ip) = balancer.public_vip else { return Ok(()) };
-    (FLOATING_IPS.delete)(edit, floating_ip, caller)?;
+    floating_ips::remove(edit, floating_ip);
     for id in Vec::from_iter(edit.ports_on(balancer.subnet)) {
         let router = edit.copy::<Port>(id)?.object.router;
         let Some(router) =

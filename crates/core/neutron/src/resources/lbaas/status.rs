@@ -8,7 +8,7 @@ use meshgate_model::{
 };
 use serde_json::{Value, json};
 
-use super::{balancer_of, children, monitors, policies, proxies};
+use super::{balancer_of, children, monitors, policies, proxies, public};
 use crate::{
     Error, Fitness, Tenant,
     http::{Method, Result},
@@ -54,6 +54,9 @@ fn reports<'a>(
 pub fn provisioning(view: View<'_>, id: Id) -> &'static str {
     let resource = view.tenant.resource(id);
     let balancer = resource.and_then(|it| balancer_of(view.tenant, id, it));
+    if balancer.is_some_and(|it| has_lost_address(view, it)) {
+        return ERROR;
+    }
     let mut status = "ACTIVE";
     for (proxy, report, _) in balancer.into_iter().flat_map(|it| reports(view, it)) {
         match report {
@@ -68,6 +71,10 @@ pub fn provisioning(view: View<'_>, id: Id) -> &'static str {
         }
     }
     status
+}
+
+fn has_lost_address(view: View<'_>, balancer: Id) -> bool {
+    view.tenant.get(balancer).is_some_and(|it| public::has_lost_address(view.tenant, it))
 }
 
 fn has_lost_all_proxies(view: View<'_>, balancer: Id) -> bool {
@@ -89,7 +96,7 @@ fn is_up(view: View<'_>, balancer: Id) -> bool {
 }
 
 pub fn of_balancer(view: View<'_>, id: Id) -> &'static str {
-    if is_up(view, id) && has_lost_all_proxies(view, id) {
+    if is_up(view, id) && (has_lost_all_proxies(view, id) || has_lost_address(view, id)) {
         return ERROR;
     }
     let pools = Vec::from_iter(
