@@ -249,4 +249,5 @@ fn each_record_that_would_stop_a_rollback_is_named() {
     let machine = json!({"network_id": network, "port_security_enabled": false, "binding:vnic_type": "direct"});
     let words = [&amphora, "borrowed", &cloud.create("port", machine), "hardware"];
     try_on_store(&cloud, "check-rollback 0.4.0").expect(1, &words);
+    on_store(&cloud, "check-rollback 0.5.0");
 }

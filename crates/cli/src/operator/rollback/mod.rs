@@ -17,12 +17,14 @@ It exits with 1 if it lists anything. Delete or change each record, and run it a
 It reads the store itself, so it also works once no API server starts.
 
 Example:
-  meshgate check-rollback 0.4.0 --store 10.0.0.1:2379 --store-credentials DIR";
+  meshgate check-rollback 0.5.0 --store 10.0.0.1:2379 --store-credentials DIR";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Release {
     #[value(name = "0.4.0")]
     Fourth,
+    #[value(name = "0.5.0")]
+    Fifth,
 }
 
 #[derive(clap::Args)]
@@ -62,6 +64,7 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
     let own = Schema::parse(include_str!("../../../../../docs/schema.proto"));
     let old = Schema::parse(match release {
         Release::Fourth => include_str!("../../../../../tests/formats/0.4.0/schema.proto"),
+        Release::Fifth => include_str!("../../../../../tests/formats/0.5.0/schema.proto"),
     });
     let refused = |message, bytes: &[u8]| old.refused(message, bytes, &own);
     let (view, mut found) = (View::of(snapshot)?, Vec::new());
