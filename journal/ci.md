@@ -29,3 +29,9 @@ The power cut is the exception: it wants writes back within 30 s. Before they we
 `a_drain_and_a_rolling_restart_lose_no_packet` failed on c41d8152, beside compilers that had a higher priority, at a load of 120. It lost 169 of 9,056 datagrams, which fits eight flows for 420 ms.
 One host had dropped 9 as over a second old, so processes stood still for that long. The hosts dropped none of the others, and a border router that was late to leave a gateway would explain them.
 **That is a guess.** Twelve further runs on a busy machine passed, and so did four in which a gateway was stopped for 420 ms during the restarts. The test was not changed.
+
+## A submission that was refused
+
+The work after a2d41ff2 was first meant to be release 0.5.0. CI refused it for [one unsteady test](bugs/0.5.0/KN122-a-late-datagram-taken-for-a-forbidden-one.md), so a2d41ff2 is that release, and the work is a part of 0.6.0.
+Its commits were lost, and its files are in 64a12141 and d952123a. So the journal names some commits that are not in this history: 1755f7ae, 2358981d, 83c19770, b2d49ac1, c41d8152, f1d377f3 and 3c011450.
+The last of those has the programs of 64a12141. Entries of that time call it "the release" or "0.5.0".
