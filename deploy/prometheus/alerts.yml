@@ -9,28 +9,33 @@ groups:
         annotations:
           summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
       - alert: MeshgateStoreHasNoLeader
-        expr: (max(meshgate_store_leader) or (max(up{job="meshgate-store"}) * 0)) == 0 unless on () meshgate_store_interim == 1
+        expr: (max(meshgate_store_leader) or (max(up{job="meshgate-store"}) * 0)) == 0 unless on () (meshgate_store_absentees > 0 or meshgate_store_lacks_writes == 1)
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Writes are refused. Hosts forward on their last config."
       - alert: MeshgateStoreMemberHeldBack
-        expr: meshgate_store_unverified == 1 unless on () meshgate_store_interim == 1
+        expr: meshgate_store_unverified == 1 unless on () (meshgate_store_absentees > 0 or meshgate_store_lacks_writes == 1)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot trust its disk. Its /healthz says what it waits for."
       - alert: MeshgateStoreWaitsForMember
-        expr: max(meshgate_store_interim) == 1 unless on () meshgate_relay_interim_copy_behind == 1
-        for: 1m
+        expr: max(meshgate_store_absentees) > 0 unless on () meshgate_store_lacks_writes == 1
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Writes wait for a store member that has not come back. Start it, or run the `meshgate give-up` command in another member's /healthz."
+          summary: "Writes and rebooted hosts wait for a store member that is silent or keeps failing. Repair it, or run the `meshgate give-up` command that `meshgate status` prints."
       - alert: MeshgateStoreLacksWrites
-        expr: max(meshgate_relay_interim_copy_behind) == 1
+        expr: max(meshgate_store_lacks_writes) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Rebooted hosts carry nothing, because the store members that are back lack writes that an agent has seen. Start the missing member."
+          summary: "The store members that are back lack writes that an agent, a relay or an API server holds. Bring the missing member's disk back."
+      - alert: MeshgateStoreWentOnWithoutWrites
+        expr: meshgate_store_given_up_copies > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} was given up, and has returned with writes that the store lacks. If another member's disk was old, confirmed writes are lost. Its --dir keeps them in given-up-*."
       - alert: MeshgateStoreFilling
         expr: meshgate_store_size_bytes / meshgate_store_quota_bytes > 0.8
         for: 10m

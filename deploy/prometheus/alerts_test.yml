@@ -19,8 +19,8 @@ tests:
       - {series: 'meshgate_store_leader{instance="a"}', values: 0x10}
       - {series: 'meshgate_store_unverified{instance="a"}', values: 1x10}
       - {series: 'meshgate_store_unverified{instance="b"}', values: 1x10}
-      - {series: 'meshgate_store_interim{instance="a"}', values: 1x10}
-      - {series: meshgate_relay_interim_copy_behind, values: 0x4 1x5}
+      - {series: 'meshgate_store_absentees{instance="a"}', values: 1x10}
+      - {series: 'meshgate_store_lacks_writes{instance="a"}', values: 0x4 1x5}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 3m

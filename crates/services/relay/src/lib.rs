@@ -6,7 +6,6 @@
 
 mod commit_times;
 mod handshakes;
-mod interim;
 mod loading;
 mod metrics;
 mod probes;
@@ -21,12 +20,12 @@ use std::{io, thread};
 
 use anyhow::Context;
 use meshgate_pki::Credentials;
-use meshgate_store::{Interim, Store, StoreArgs};
+use meshgate_store::{Store, StoreArgs};
 use meshgate_telemetry::{Health, MetricsArgs, registry};
 use meshgate_wire::stream::ZoneTag;
 use tokio::sync::mpsc;
 
-use crate::{handshakes::Handshakes, interim::Source, metrics::Metrics, server::Server};
+use crate::{handshakes::Handshakes, metrics::Metrics, server::Server};
 
 /// How far the store's client may run ahead of the fan-out thread.
 const FEED_QUEUE_ITEMS: usize = 1024;
@@ -65,7 +64,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     meshgate_telemetry::register_certificate(&mut registry, move || credentials.expires_at());
     health.set_waiting("loading the store");
     let mut metrics = Metrics::register(&mut registry, health.clone());
-    let hearing = metrics.hearing.clone();
     if let Some(path) = &args.commit_log {
         metrics.commits.log_to(path)?;
     }
@@ -74,9 +72,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let cannot_listen = || format!("cannot listen on {}; choose another --listen", args.listen);
     let handshakes = Handshakes::listen(args.listen, tls).with_context(cannot_listen)?;
     let zone = ZoneTag::of(&args.zone);
-    let (server, waker) =
-        Server::bind(args.listen, zone, feed, arrivals, handshakes.line(), metrics)
-            .with_context(cannot_listen)?;
+    let store = Store::open(&args.store)?;
+    let (server, waker) = Server::bind(
+        args.listen,
+        zone,
+        (store.clone(), feed),
+        arrivals,
+        handshakes.line(),
+        metrics,
+    )
+    .with_context(cannot_listen)?;
     args.metrics.serve(registry, health).await?;
 
     let (waker, (stopped, mut why_stopped)) = (Arc::new(waker), mpsc::unbounded_channel());
@@ -89,10 +94,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let needs_store = server.needs_store.clone();
     named("fanout").spawn(move || stopped.send(server.run()))?;
     named("handshakes").spawn(move || also_stopped.send(handshakes.run(hand_over)))?;
-    let store = Store::connect(&args.store).await?;
-    let mut source = Source::new(store.clone(), Interim::open(&args.store)?, hearing);
+    store.check().await?;
+    let (source, mut items) = (store.clone(), store.follow());
     tokio::spawn(async move {
-        while let Some(item) = source.next().await {
+        while let Some(item) = items.recv().await {
+            let raft_term = source.raft_term();
+            let Ok(item) = loading::prepare(item).await.map(|it| (it, raft_term)) else { break };
             if to_server.send(item).await.is_err() || waker.wake().is_err() {
                 break;
             }

@@ -1,7 +1,5 @@
 //! What a relay tells Prometheus.
 
-use std::sync::Arc;
-
 use meshgate_model::Revision;
 use meshgate_sync::timing::is_stale;
 use meshgate_telemetry::prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -9,7 +7,7 @@ use meshgate_telemetry::prometheus_client::registry::Registry;
 use meshgate_telemetry::{Health, Seconds};
 use meshgate_wire::stream::HostLag;
 
-use crate::{commit_times::CommitTimes, interim::Hearing};
+use crate::commit_times::CommitTimes;
 
 #[derive(Debug, Default)]
 pub(crate) struct Metrics {
@@ -24,7 +22,6 @@ pub(crate) struct Metrics {
     pub starved: Gauge,
     pub lacks_api: Gauge,
     pub commits: CommitTimes,
-    pub hearing: Arc<Hearing>,
     agents: Gauge,
     lag: Seconds,
     stale: Seconds,
@@ -59,11 +56,6 @@ impl Metrics {
                 "1 while no API server hears it, and its agents leave",
                 &metrics.lacks_api,
             ),
-            (
-                "interim_copy_behind",
-                "1 while an agent holds more than the waiting store members do",
-                &metrics.hearing.is_behind,
-            ),
             ("revision", "The store revision held, within its epoch", &metrics.revision),
         ] {
             registry.register(name, help, gauge.clone());
@@ -84,10 +76,7 @@ impl Metrics {
         self.lag.set(seconds(lags.iter().map(|lag| lag.lag_ms).max().unwrap_or(0)));
         self.stale.set(seconds(stale_ms));
         self.revision.set(revision.number() as i64);
-        if let Some(objection) = &*self.hearing.objection.lock() {
-            let reason = format!("not serving the store's interim copy: {objection}");
-            self.health.set_waiting(&reason);
-        } else if is_stale(stale_ms) {
+        if is_stale(stale_ms) {
             self.health
                 .set_waiting("no word from the store's leader; agents keep their last config");
         } else {

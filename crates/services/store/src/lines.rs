@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 /// The longest holds a fleet file, which etcd must then take in one request.
@@ -22,15 +22,7 @@ pub(crate) async fn send(
 pub(crate) async fn receive<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> anyhow::Result<T> {
-    receive_first(&mut BufReader::new(stream), MAX_LINE_BYTES).await
-}
-
-/// Leaves whatever follows the line in `stream`.
-pub(crate) async fn receive_first<T: DeserializeOwned>(
-    stream: &mut (impl AsyncBufRead + Unpin),
-    max_bytes: u64,
-) -> anyhow::Result<T> {
     let mut line = String::new();
-    stream.take(max_bytes).read_line(&mut line).await?;
+    BufReader::new(stream).take(MAX_LINE_BYTES).read_line(&mut line).await?;
     Ok(serde_json::from_str(&line)?)
 }

@@ -115,7 +115,7 @@ impl Fanout {
             }
         } else if subscriber.is_held || subscriber.step(&self.catalog, &mut self.step) {
             let can_wait = wanted >= Some(Priority::Prompt) && !self.gateways.contains(&stream);
-            let freshness = (self.fresh_at, self.interim_at, stale_ms);
+            let freshness = (self.fresh_at, stale_ms);
             subscriber.write_batch(&self.catalog, freshness, can_wait, now, &mut self.step, out);
         } else {
             subscriber.updates.put_parts(&mut self.step, out);

@@ -1,6 +1,6 @@
 //! While the store is silent, a gateway tells every relay how much config it holds.
 //!
-//! A relay serves the store's interim copy only once the gateways have shown that it is not an old one.
+//! Relays pass that on to the store's members, which then do not go on from logs that have less.
 //! Relays restart, and forget an earlier outage, so this is repeated.
 
 use std::io;

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TIMEOUT;
+use super::testimony::{Testimony, tell};
 use crate::etcd::membership::{
     AwaitTerm, GetStatus, GetVitals, ListMembers, Member, Status, Vitals,
 };
@@ -177,6 +178,10 @@ impl Router {
         (&self.addresses[route.choice.index], &self.tls)
     }
 
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
     pub fn tls(&self) -> &Tls {
         &self.tls
     }
@@ -288,6 +293,12 @@ impl Router {
         let ask = async |(address, last): (&String, Probe)| {
             let probe = probe(address, &self.tls, last, &mut RoundTrips::default()).await;
             let (mut member, mut vitals) = (describe(address, &probe), None);
+            if let Probe::Down(_) = probe
+                && let Ok(Ok(waits_for)) =
+                    timeout(CONNECT_TIMEOUT, tell(address, &self.tls, &Testimony::default())).await
+            {
+                member.problem = Some(waits_for);
+            }
             // One whose disk hangs goes on naming its last leader, which may be itself.
             if let (Probe::Up(connection, _, _), true) = (&probe, member.healthy) {
                 let asked = timeout(STATUS_TIMEOUT, connection.call(GetVitals {})).await;

@@ -1,17 +1,23 @@
 //! Holds back a member whose disk is unverified: gathers what [`decide`] needs, until it allows a start.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
 use super::advice;
-use super::decision::{Decision, Situation, Stage, decide, founding_token};
-use super::give_up::gather_or_presume;
-use super::peers::gather;
+use super::decision::{
+    Decision, Hearing, Report, Situation, Stage, WentOn, absentees, decide, founding_token,
+    lacks_a_log, without,
+};
+use super::give_up::Absences;
+use super::peers::{gather, gather_by_any_way};
 use super::process::Launch;
 use super::rejoin::{SEGMENT_BYTES, check_room, find_majority, may_resume, replace, resume};
+use super::returning::keep_writes;
 use super::state::{ForceStart, Supervisor};
+use super::witnesses::hear;
 
 /// Polls start quick, so that all founders start before two of them elect a leader.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,17 +33,28 @@ const TURN_PATIENCE: Duration = Duration::from_secs(5);
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A disk that is `failing` is replaced if the others have a majority.
-pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
+pub(super) async fn admit(supervisor: &Arc<Supervisor>, failing: bool) -> Launch {
     let election = Duration::from_millis(supervisor.config.args.election_timeout_ms);
     await_disk(supervisor).await;
     let began = Instant::now();
-    let mut all_reported_at = None;
+    let (mut all_reported_at, mut absences) = (None, Absences::new(&supervisor.config));
     loop {
         let resting = failing && began.elapsed() < FAILING_REST;
         supervisor.set_stage(if resting { Stage::Failing } else { Stage::Waiting });
         let forced = *supervisor.forced.borrow();
-        let reports = gather_or_presume(supervisor).await;
-        let majority = find_majority(supervisor, &reports).await;
+        let heard = gather_by_any_way(supervisor).await;
+        let majority = find_majority(supervisor, &heard).await;
+        let is_left_behind = match keep_writes(supervisor, &heard).await {
+            Ok(is_left_behind) => is_left_behind,
+            Err(error) => {
+                supervisor.say(Some(format!("{error:#}")));
+                sleep(DISK_PATIENCE).await;
+                continue;
+            }
+        };
+        let given_up = absences.given_up(supervisor, &heard);
+        let reports = if majority.is_some() { heard.clone() } else { without(&given_up, &heard) };
+        let hearing = hear_if_needed(supervisor, &heard, majority.is_some()).await;
         let complete = reports.iter().all(Option::is_some);
         let leaderless = reports.iter().flatten().all(|report| report.stage != Stage::Led);
         all_reported_at =
@@ -48,6 +65,7 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
             others_have_majority: majority.is_some(),
             forced,
             stalled: all_reported_at.is_some_and(|at| at.elapsed() > election * STALLED_AFTER),
+            hearing,
         };
         let (config, reports) = (&supervisor.config, &situation.reports);
         let launch = match (decide(&situation), majority) {
@@ -56,7 +74,7 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
                 if forced.is_some() {
                     supervisor.drop_force_start();
                 }
-                let launch = if !failing && may_resume(supervisor, &majority) {
+                let launch = if !failing && !is_left_behind && may_resume(supervisor, &majority) {
                     resume(supervisor, &majority).await
                 } else {
                     replace(supervisor, &majority, reports, began.elapsed() < TURN_PATIENCE).await
@@ -71,8 +89,10 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
                 supervisor.refuse_force_start(&advice::force_first(config, ahead));
                 continue;
             }
-            (Decision::Wait(wait), _) => Err(advice::held_back(config, &wait, reports)),
-            (decision, None) => claim(supervisor, situation, decision).await,
+            (Decision::Wait(wait), _) => {
+                Err(advice::held_back(config, &wait, &heard, &situation.hearing))
+            }
+            (decision, None) => claim(supervisor, situation, decision, &given_up).await,
         };
         match launch {
             Ok(launch) => return launch,
@@ -81,6 +101,24 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         let interval = (began.elapsed() / 20).clamp(FIRST_POLL_INTERVAL, MAX_POLL_INTERVAL);
         sleep(interval.mul_f32(rand::random_range(0.5..1.5))).await;
     }
+}
+
+/// Begins before any member is given up, so that the advice is right and the word takes effect at once.
+async fn hear_if_needed(
+    supervisor: &Arc<Supervisor>,
+    reports: &[Option<Report>],
+    has_majority: bool,
+) -> Hearing {
+    let absent = absentees(supervisor.config.me, reports);
+    let rest = without(&absent, reports);
+    let is_needed = !has_majority && lacks_a_log(&rest);
+    let hearing = match is_needed {
+        true => hear(supervisor, &rest).await,
+        false => Hearing::Open("the witnesses have not been heard".into()),
+    };
+    supervisor.metrics.absentees.set(if is_needed { absent.len() as i64 } else { 0 });
+    supervisor.metrics.lacks_writes.set(matches!(hearing, Hearing::Ahead(_)).into());
+    hearing
 }
 
 /// Whether anything can come of giving up a disk on which etcd keeps exiting. If not, that would only lose its proof.
@@ -135,13 +173,27 @@ async fn claim(
     supervisor: &Supervisor,
     before: Situation,
     decision: Decision,
+    given_up: &[usize],
 ) -> Result<Launch, String> {
     supervisor.set_stage(Stage::Started);
     let token = founding_token(&before.reports);
-    if decide(&Situation { reports: gather_or_presume(supervisor).await, ..before }) != decision {
+    let heard = gather_by_any_way(supervisor).await;
+    let mut given_up = given_up.to_vec();
+    given_up.retain(|it| absentees(supervisor.config.me, &heard).contains(it));
+    let now = Situation { reports: without(&given_up, &heard), ..before };
+    if decide(&now) != decision {
         return Err("waiting for the members' reports to settle".into());
     }
     if decision == Decision::Start {
+        let from = now.reports.iter().flatten().filter_map(|it| it.disk.log_end()).max();
+        let note = |went_on: &mut WentOn| {
+            given_up.iter().for_each(|&it| went_on[it] = went_on[it].or(from))
+        };
+        let noted = supervisor.data.lock().change_went_on(note);
+        noted.map_err(|error| format!("cannot write to --dir: {error}"))?;
+        for member in given_up {
+            tracing::warn!("starting without {}", supervisor.config.args.members[member].name);
+        }
         return Ok(Launch::Resume);
     }
     sleep(FOUNDER_SPACING * supervisor.config.me as u32).await;

@@ -1,8 +1,7 @@
 //! What `/healthz` and the log tell an operator when a member cannot go on by itself.
 
 use super::config::Config;
-use super::decision::{Disk, Report, Wait, majority};
-use super::give_up::{LACKS_WRITES, has_enough_logs};
+use super::decision::{Disk, Hearing, Report, Wait, absentees, lacks_a_log, majority, without};
 
 pub(super) const NO_LEADER: &str = "waiting for a majority to elect a leader; each other member's log or \
                          /healthz says what it waits for";
@@ -44,8 +43,33 @@ fn too_few(config: &Config, reports: &[Option<Report>]) -> Option<String> {
     })
 }
 
+pub(super) fn lacks_writes(witness: &str) -> String {
+    format!(
+        "{witness} holds writes that the remaining members lack, so one of their disks is old; bring \
+         the missing disk back, or lose those writes by `force-start --alone`"
+    )
+}
+
 /// For a member that is held back.
-pub(super) fn held_back(config: &Config, wait: &Wait, reports: &[Option<Report>]) -> String {
+pub(super) fn held_back(
+    config: &Config,
+    wait: &Wait,
+    reports: &[Option<Report>],
+    hearing: &Hearing,
+) -> String {
+    let names = |members: &[usize]| {
+        Vec::from_iter(members.iter().map(|&it| &config.args.members[it].name[..]))
+    };
+    let absent = absentees(config.me, reports);
+    let rest = without(&absent, reports);
+    let way_on = match hearing {
+        _ if !lacks_a_log(&rest) => None,
+        Hearing::Ahead(witness) => {
+            rebuild(config, &rest).map(|command| format!("{}: {command}", lacks_writes(witness)))
+        }
+        _ if !absent.is_empty() => Some(give_up(config, &names(&absent))),
+        _ => None,
+    };
     let has_log = reports[config.me].is_some_and(|own| own.disk.log_end().is_some());
     let vouch = has_log.then(|| {
         format!("; if you know that this disk is current, run `{}`", force_start(config, config.me))
@@ -53,27 +77,25 @@ pub(super) fn held_back(config: &Config, wait: &Wait, reports: &[Option<Report>]
     let hint = too_few(config, reports).or(vouch).unwrap_or_default();
     match wait {
         Wait::Reports(silent) => {
-            let names: Vec<_> =
-                silent.iter().map(|&it| &config.args.members[it].name[..]).collect();
-            let hint = match rebuild(config, reports) {
-                Some(command) if reports.iter().flatten().any(|it| it.lacks_writes) => {
-                    format!("; {LACKS_WRITES}: {command}")
-                }
-                _ if has_enough_logs(reports) => format!("; {}{hint}", give_up(config, &names)),
-                _ => hint,
-            };
+            let hint = way_on.map(|it| format!("; {it}")).unwrap_or_default()
+                + if matches!(hearing, Hearing::Ahead(_)) { "" } else { &hint };
             format!(
                 "this disk may be old or empty and there is no majority; \
                  waiting for {} to start and report{hint}",
-                names.join(" and ")
+                names(silent).join(" and ")
             )
         }
-        Wait::Majority => format!("waiting for the other members to form a majority{hint}"),
-        Wait::NewEpoch(best) => format!(
-            "agents were given writes that were never confirmed, and that the most advanced log \
-             lacks, so a new epoch must begin; run `{} --alone`, which loses no confirmed write",
-            force_start(config, *best)
-        ),
+        Wait::Majority => match way_on.filter(|_| !absent.is_empty()) {
+            Some(way_on) => format!(
+                "{} has the most advanced log, and its etcd keeps failing; {way_on}",
+                names(&absent).join(" and ")
+            ),
+            None => format!("waiting for the other members to form a majority{hint}"),
+        },
+        Wait::Witnesses => match hearing {
+            Hearing::Open(why) => format!("a member's log is missing; {why}"),
+            _ => way_on.unwrap_or("waiting for the members' reports to settle".into()),
+        },
         Wait::Operator => format!(
             "most disks are empty or damaged, so saved writes may be lost; bring the disks back, \
              or run {}empty every member and `meshgate restore` a backup",

@@ -49,6 +49,11 @@ pub struct Args {
     #[arg(long, value_name = "MS", default_value_t = 600,
         value_parser = clap::value_parser!(u64).range(100..=50_000))]
     pub election_timeout_ms: u64,
+    /// Your word that no member's disk is ever put back to a snapshot or a backup. A member that has
+    /// rebooted then gives up the silent ones after 8 s, as `meshgate give-up` would
+    // That ends an outage without an operator. It is off since a false word loses writes; see journal/power-cut.md.
+    #[arg(long, env = "MESHGATE_AUTO_GIVE_UP", value_parser = clap::builder::BoolishValueParser::new())]
+    pub auto_give_up: bool,
     /// Serve etcd's own /metrics, over plain HTTP, on this address
     #[arg(long, value_name = "ADDR")]
     pub etcd_metrics_listen: Option<SocketAddr>,

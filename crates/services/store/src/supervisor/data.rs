@@ -10,8 +10,9 @@
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
-//! pinned               there from when relays are given an interim copy until the member serves; see `Pin`
-//! interim/             a copy of `etcd/`, while that is being read
+//! went-on              where the logs ended when members were given up, until those are back; see `WentOn`
+//! given-up-TERM-INDEX/ a copy of `etcd/` from when this member returned with writes that the others lack
+//! scratch/             a copy of `etcd/`, while that is being made or read
 //! db.replaced          the last database that gave way, in case it was the sound one
 //! token                names the store that this member is founding
 //! seal                 rewritten at each start without a proof; see the rollback guard
@@ -28,7 +29,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
 
-use super::decision::{Disk, Log, Pin};
+use super::decision::{Disk, Log, WentOn};
 use super::maintenance::LOW_DISK_BYTES;
 use super::wal::Wal;
 
@@ -40,7 +41,7 @@ const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
-const PINNED: &str = "pinned";
+const WENT_ON: &str = "went-on";
 const REPLACED: &str = "db.replaced";
 const TOKEN: &str = "token";
 const KEEPS_VOTE: &str = "keeps its vote\n";
@@ -106,6 +107,20 @@ impl Files {
         self.database_bytes() + bytes_in(&self.wal())
     }
 
+    /// Copies the database and then the log, without the empty segments that etcd keeps ready.
+    pub fn copy_to(&self, copy: &Self) -> io::Result<()> {
+        for (from, to) in [(self.snapshots(), copy.snapshots()), (self.wal(), copy.wal())] {
+            fs::create_dir_all(&to)?;
+            for entry in fs::read_dir(from)? {
+                let entry = entry?;
+                if entry.path().extension().is_none_or(|it| it != "tmp") {
+                    fs::copy(entry.path(), to.join(entry.file_name()))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Blocks for as long as the disk hangs.
     pub fn try_writing(&self) -> io::Result<()> {
         File::create(self.0.join("lock"))?.sync_all()
@@ -119,10 +134,6 @@ impl Files {
     /// From now on the database is kept if another takes its place, also by etcd.
     pub fn note_dispute(&self) -> io::Result<()> {
         self.set(DISPUTED, Some(""))
-    }
-
-    pub fn is_disputed(&self) -> bool {
-        self.has(DISPUTED)
     }
 
     /// Call it once every member has agreed with the database, which had this [stamp](Self::copy_stamp).
@@ -252,12 +263,15 @@ impl DataDir {
         self.files.set(PROMOTING, promoting.then_some(""))
     }
 
-    pub fn pin(&self) -> Option<Pin> {
-        serde_json::from_str(&self.files.read(PINNED)?).ok()
+    pub fn went_on(&self) -> WentOn {
+        self.files.read(WENT_ON).and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default()
     }
 
-    pub fn set_pin(&self, pin: Pin) -> io::Result<()> {
-        self.files.set(PINNED, Some(&serde_json::to_string(&pin)?))
+    pub fn change_went_on(&self, change: impl FnOnce(&mut WentOn)) -> io::Result<()> {
+        let mut went_on = self.went_on();
+        change(&mut went_on);
+        let text = serde_json::to_string(&went_on)?;
+        self.files.set(WENT_ON, went_on.iter().any(Option::is_some).then_some(&text))
     }
 
     pub fn set_damaged(&self) -> io::Result<()> {
@@ -288,9 +302,7 @@ impl DataDir {
     pub fn settle(&mut self) -> io::Result<()> {
         // The next store that this member founds must be another.
         self.fresh_token = rand::random();
-        [PROMOTING, ALONE, TOKEN, PINNED]
-            .into_iter()
-            .try_for_each(|name| self.files.set(name, None))
+        [PROMOTING, ALONE, TOKEN].into_iter().try_for_each(|name| self.files.set(name, None))
     }
 
     /// That of an interrupted founding, or else a random number.

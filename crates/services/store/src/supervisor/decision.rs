@@ -6,14 +6,12 @@
 //!
 //! That takes every member's report. A silent one may hold the only copy of a write, and no note on
 //! the others' disks can rule that out, as the note would be rolled back with its disk.
-
-mod pins;
+//! An operator's word can put an empty disk in its place, but not against what a witness holds.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::pins::{Pin, TermEnds, interim_end, lacks_only_waiters};
 use super::state::ForceStart;
 
 /// An entry of the Raft log. The order is the one that elections use.
@@ -80,24 +78,21 @@ pub(super) struct Report {
     /// Goes into a new store's cluster id. All founders take one member's.
     #[serde(default)]
     pub token: u64,
-    /// Relays have been given a log that ended here.
+    /// etcd has exited soon after each of its last starts, whatever the stage is just now.
     #[serde(default)]
-    pub pin: Option<Pin>,
+    pub keeps_exiting: bool,
     #[serde(default)]
-    pub term_ends: TermEnds,
-    /// It has the most advanced log of those that wait, and a relay has heard of later writes.
-    #[serde(default)]
-    pub lacks_writes: bool,
-    /// It waits, and a relay has just asked it for an interim copy.
-    #[serde(default)]
-    pub is_copy_wanted: bool,
+    pub went_on: WentOn,
 }
+
+/// For each member that was given up and is not back yet, where the most advanced of the other logs ended then.
+pub(super) type WentOn = [Option<Position>; 5];
 
 impl Report {
     /// One with nothing else to note.
     pub fn new(disk: Disk, stage: Stage) -> Self {
-        let (is_on_probation, is_promoting, has_few_voters, lacks_writes) = Default::default();
-        let (token, pin, term_ends, is_copy_wanted) = Default::default();
+        let (is_on_probation, is_promoting, has_few_voters, keeps_exiting) = Default::default();
+        let (token, went_on) = Default::default();
         Self {
             disk,
             stage,
@@ -105,12 +100,26 @@ impl Report {
             is_promoting,
             has_few_voters,
             token,
-            pin,
-            term_ends,
-            lacks_writes,
-            is_copy_wanted,
+            keeps_exiting,
+            went_on,
         }
     }
+
+    /// Whether its etcd cannot run.
+    pub fn is_failing(&self) -> bool {
+        self.keeps_exiting || self.stage == Stage::Failing
+    }
+}
+
+/// How the logs compare with what relays, agents and API servers have had from the store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Hearing {
+    /// That is not known yet, for this reason.
+    Open(String),
+    /// A log that ends here has it all.
+    HeldBy(Position),
+    /// This witness has more than the most advanced log.
+    Ahead(String),
 }
 
 /// What the supervisor of a member whose disk is not proved current knows.
@@ -126,6 +135,8 @@ pub(super) struct Situation {
     /// Those picked to go first have had time to elect a leader and have not. One of them may
     /// have lost its vote since its disk was written.
     pub stalled: bool,
+    /// It counts only where [`lacks_a_log`].
+    pub hearing: Hearing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -150,8 +161,8 @@ pub(super) enum Wait {
     Majority,
     /// For an operator: too few disks hold this cluster's log.
     Operator,
-    /// For an operator too: agents use writes that the most advanced log, which is this member's, lacks.
-    NewEpoch(usize),
+    /// For the witnesses, or for the log that one of them shows to be missing.
+    Witnesses,
 }
 
 pub(super) fn decide(situation: &Situation) -> Decision {
@@ -181,12 +192,58 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     }
     match positions(&reports) {
         None => Decision::Wait(Wait::Operator),
-        Some(positions) if let Some(best) = pins::broken_by(&reports, &positions) => {
-            Decision::Wait(Wait::NewEpoch(best))
+        Some(positions)
+            if lacks_a_log(&situation.reports) && !is_heard_out(situation, &positions) =>
+        {
+            Decision::Wait(Wait::Witnesses)
         }
         Some(positions) if may_start(situation, &reports, &positions) => Decision::Start,
         Some(_) => Decision::Wait(Wait::Majority),
     }
+}
+
+/// Whether the store could start on the logs that are there, but some write may depend on one that is not.
+pub(super) fn lacks_a_log(reports: &[Option<Report>]) -> bool {
+    let empty = Report::new(Disk::Empty, Stage::Waiting);
+    let reports = Vec::from_iter(reports.iter().map(|it| it.unwrap_or(empty)));
+    positions(&reports).is_some_and(|positions| {
+        reports.iter().zip(positions).any(|(it, end)| end.is_none() && it.disk != Disk::Learner)
+    })
+}
+
+fn is_heard_out(situation: &Situation, positions: &[Option<Position>]) -> bool {
+    matches!(situation.hearing, Hearing::HeldBy(end) if positions.iter().any(|it| *it >= Some(end)))
+}
+
+/// The members that `me` cannot start without, and that the rest have enough logs to give up. Those are the silent,
+/// and the failing with a longer log than any other.
+pub(super) fn absentees(me: usize, reports: &[Option<Report>]) -> Vec<usize> {
+    let sound = reports.iter().flatten().filter(|it| !it.is_failing());
+    let best = sound.filter_map(|it| it.disk.log_end()).max();
+    let is_absent = |it: Report| it.is_failing() && it.disk.log_end() > best;
+    let others = (0..reports.len()).filter(|&it| it != me);
+    let absent = Vec::from_iter(others.filter(|&it| reports[it].is_none_or(is_absent)));
+    if lacks_a_log(&without(&absent, reports)) { absent } else { Vec::new() }
+}
+
+/// The reports as they would be if these members had been replaced by empty ones.
+pub(super) fn without(members: &[usize], reports: &[Option<Report>]) -> Vec<Option<Report>> {
+    let mut reports = reports.to_vec();
+    members.iter().for_each(|&it| reports[it] = Some(Report::new(Disk::Empty, Stage::Waiting)));
+    reports
+}
+
+/// Whether the others have given this member up, and gone on from a log that lacks its `last` request.
+pub(super) fn was_left_behind(me: usize, last: Position, reports: &[Option<Report>]) -> bool {
+    let Some(Disk::Voter(own)) = reports[me].map(|it| it.disk) else { return false };
+    let others = reports.iter().enumerate().filter(|it| it.0 != me).filter_map(|it| *it.1);
+    let others =
+        others.filter(|it| matches!(it.disk, Disk::Voter(log) if log.cluster_id == own.cluster_id));
+    let Some(from) = others.clone().filter_map(|it| it.went_on[me]).min() else { return false };
+    let running = others.clone().filter(|it| matches!(it.stage, Stage::Started | Stage::Led));
+    let has_gone_on = running.count() >= majority(reports.len())
+        || others.clone().any(|it| it.disk.log_end() > Some(from));
+    has_gone_on && last > from
 }
 
 /// The member with the most advanced log among those that answer, if `me` would give the laggards a majority.

@@ -1,9 +1,11 @@
-//! `meshgate give-up`: an operator says that silent members are gone for good, so the others stop waiting for them.
+//! `meshgate give-up`: an operator says that silent or failing members are gone for good, so the others stop waiting for them.
 //!
 //! The others then start as they would beside empty replacements. Unlike a forced start, that keeps the epoch.
+//! With `--auto-give-up` the operator has said so in advance.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -12,19 +14,23 @@ use meshgate_pki::Credentials;
 use meshgate_telemetry::tell;
 use tokio::time::{Instant, sleep};
 
-use super::config::{Config, first_of_three};
-use super::decision::{Disk, Report, Stage, majority};
-use super::peers::{Ask, Link, gather};
+use super::advice;
+use super::config::{Config, Member, first_of_three};
+use super::decision::{Hearing, Report, Stage, absentees, without};
+use super::peers::{Ask, Link, gather_by_any_way};
 use super::state::{Outcome, Supervisor};
+use super::witnesses::hear;
 
 /// The word holds for this long, so that it cannot wait for some later, different emergency.
 const LIFETIME: Duration = Duration::from_secs(25);
+/// With `--auto-give-up`, a member is waited for this long. After a power cut, most that return do so within it.
+const PATIENCE: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Has the store go on without members that are gone for good. A write that only they still hold is lost.
 #[derive(Clone, Debug, clap::Args)]
 pub struct GiveUpArgs {
-    /// Every member that is silent, by its name in --members. None of them may be running
+    /// Every member that is silent or keeps failing, by its name in --members. A silent one must be switched off
     #[arg(value_name = "NAME", required = true)]
     pub names: Vec<String>,
     /// The address of any member that waits, as in --members
@@ -52,12 +58,24 @@ pub async fn give_up(args: GiveUpArgs) -> anyhow::Result<()> {
 pub(super) type GivenUp = Option<(Vec<usize>, Instant)>;
 
 /// Returns once this member has a leader, or the word has lapsed.
-pub(super) async fn obey(supervisor: &Supervisor, names: &[String]) -> Outcome {
-    let silent = check(&supervisor.config, names, &gather(supervisor).await)?;
+pub(super) async fn obey(supervisor: &Arc<Supervisor>, names: &[String]) -> Outcome {
+    let began = Instant::now();
+    let gone = loop {
+        let reports = gather_by_any_way(supervisor).await;
+        let gone = check(&supervisor.config, names, &reports)?;
+        match hear(supervisor, &without(&gone, &reports)).await {
+            Hearing::HeldBy(_) => break gone,
+            Hearing::Ahead(witness) => return Err(advice::lacks_writes(&witness)),
+            Hearing::Open(why) if began.elapsed() > LIFETIME / 2 => {
+                return Err(format!("{why}; try again"));
+            }
+            Hearing::Open(_) => sleep(POLL_INTERVAL).await,
+        }
+    };
     tracing::warn!("an operator has given up {}", names.join(" and "));
-    let (ask, began) = (Ask::GoOnWithout(silent.clone()), Instant::now());
-    let heard = supervisor.links.iter().enumerate().filter(|it| !silent.contains(&it.0));
-    join_all(heard.map(|(_, link)| link.ask::<()>(&ask))).await;
+    let ask = Ask::GoOnWithout(gone.clone());
+    let rest = supervisor.links.iter().enumerate().filter(|it| !gone.contains(&it.0));
+    join_all(rest.map(|(_, link)| link.ask::<()>(&ask))).await;
     while began.elapsed() < LIFETIME {
         if *supervisor.stage.lock() == Stage::Led {
             return Ok(());
@@ -67,7 +85,7 @@ pub(super) async fn obey(supervisor: &Supervisor, names: &[String]) -> Outcome {
     Err("no leader has been elected yet; each member's /healthz says what it waits for".into())
 }
 
-/// The silent members, if they are those that are named and the rest can do without them.
+/// The absent members, if they are those that are named and the rest can do without them.
 fn check(
     config: &Config,
     names: &[String],
@@ -77,40 +95,46 @@ fn check(
     if let Some(name) = names.iter().find(|name| members.iter().all(|it| it.name != **name)) {
         return Err(format!("{name} is not in --members"));
     }
-    for (member, report) in members.iter().zip(reports) {
-        match (names.contains(&member.name), report) {
-            (true, Some(_)) => return Err(format!("{} answers", member.name)),
-            (false, None) => return Err(format!("{} is silent too", member.name)),
+    let absent = absentees(config.me, reports);
+    for (at, (Member { name, .. }, report)) in members.iter().zip(reports).enumerate() {
+        match (names.contains(name), absent.contains(&at), report) {
+            (true, false, Some(it)) if !it.is_failing() || !absent.is_empty() => {
+                return Err(format!("{name} answers"));
+            }
+            (false, _, None) => return Err(format!("{name} is silent too")),
+            (false, true, Some(_)) => return Err(format!("{name} keeps failing too")),
             _ => {}
         }
     }
     if heard().all(|it| it.stage != Stage::Waiting) {
         return Err("no member waits".into());
     }
-    if heard().any(|it| it.lacks_writes) {
-        return Err(LACKS_WRITES.into());
+    if absent.is_empty() {
+        return Err("too few of the others have a log, or they need not wait for it; their /healthz says what to do".into());
     }
-    if !has_enough_logs(reports) {
-        return Err("too few of the others have a log; their /healthz says what to do".into());
-    }
-    Ok((0..reports.len()).filter(|&member| reports[member].is_none()).collect())
+    Ok(absent)
 }
 
-pub(super) const LACKS_WRITES: &str = "agents hold writes that the waiting members lack, so one of \
-    their disks is old; bring the silent member back, or lose those writes by `force-start --alone`";
+/// Since when each member has been absent.
+pub(super) struct Absences(Vec<Option<Instant>>);
 
-pub(super) fn has_enough_logs(reports: &[Option<Report>]) -> bool {
-    reports.iter().flatten().filter_map(|it| it.disk.log_end()).count() >= majority(reports.len())
-}
+impl Absences {
+    pub fn new(config: &Config) -> Self {
+        Self(vec![None; config.args.members.len()])
+    }
 
-/// Every member's report, with that of an empty disk for each silent one that has been given up.
-pub(super) async fn gather_or_presume(supervisor: &Supervisor) -> Vec<Option<Report>> {
-    let mut reports = gather(supervisor).await;
-    let given_up = supervisor.given_up.lock().clone().filter(|(_, at)| at.elapsed() < LIFETIME);
-    if let Some((members, _)) = given_up.filter(|_| has_enough_logs(&reports)) {
-        for (_, report) in reports.iter_mut().enumerate().filter(|it| members.contains(&it.0)) {
-            report.get_or_insert(Report::new(Disk::Empty, Stage::Waiting));
+    /// Those absent members that the operator has given up, just now or in advance.
+    pub fn given_up(&mut self, supervisor: &Supervisor, reports: &[Option<Report>]) -> Vec<usize> {
+        let mut absent = absentees(supervisor.config.me, reports);
+        for (member, since) in self.0.iter_mut().enumerate() {
+            *since = absent.contains(&member).then(|| since.unwrap_or_else(Instant::now));
         }
+        let word = supervisor.given_up.lock().clone().filter(|(_, at)| at.elapsed() < LIFETIME);
+        let is_overdue = |member: usize| self.0[member].is_some_and(|it| it.elapsed() > PATIENCE);
+        absent.retain(|member| {
+            word.as_ref().is_some_and(|(named, _)| named.contains(member))
+                || supervisor.config.args.auto_give_up && is_overdue(*member)
+        });
+        absent
     }
-    reports
 }

@@ -17,7 +17,9 @@ pub(super) struct Metrics {
     pub quota_bytes: Gauge,
     pub disk_free_bytes: Gauge,
     pub unverified: Gauge,
-    pub interim: Gauge,
+    pub absentees: Gauge,
+    pub lacks_writes: Gauge,
+    pub given_up_copies: Gauge,
     pub starts: Counter,
     pub rejoins: Counter,
     pub early_elections: Counter,
@@ -38,10 +40,16 @@ impl Metrics {
             ("quota_bytes", "The size at which writes are refused", &self.quota_bytes),
             ("disk_free_bytes", "Free space on the data's file system", &self.disk_free_bytes),
             ("unverified", "1 while the member is held back because of its disk", &self.unverified),
+            ("absentees", "The silent or failing members that it waits for", &self.absentees),
             (
-                "interim",
-                "1 while it waits for a silent member, and offers relays a copy",
-                &self.interim,
+                "lacks_writes",
+                "1 while a witness holds more than the logs that are there",
+                &self.lacks_writes,
+            ),
+            (
+                "given_up_copies",
+                "Copies in --dir of writes that the store went on without",
+                &self.given_up_copies,
             ),
         ] {
             registry.register(name, help, gauge.clone());

@@ -2,7 +2,7 @@
 //!
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. The [`gate`] checks the log again once etcd has read it.
-//! While a majority waits, [`interim`] keeps VMs talking. While etcd runs, [`monitor`] and
+//! Meanwhile it hears [`witnesses`]. While etcd runs, [`monitor`] and
 //! [`maintenance`] look after it, [`election`] replaces a leader that has failed and [`handover`] one that is slow,
 //! [`check`] compares
 //! its database with the others', and [`standing`] ends it if it is of no use.
@@ -22,22 +22,23 @@ mod gate;
 mod give_up;
 mod guard;
 mod handover;
-mod interim;
 mod log_writers;
 mod maintenance;
 mod metrics;
 mod monitor;
 mod peers;
 mod process;
+mod reach;
 mod rejoin;
+mod returning;
 mod standing;
 mod state;
 mod vote;
 mod wal;
+mod witnesses;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -90,7 +91,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut runner = EtcdRunner::open(Config::new(args)?).await?;
+    let supervisor = runner.supervisor.clone();
     let result = tokio::select! {
+        never = returning::count_copies(&supervisor) => match never {},
         Err(error) = runner.supervise() => Err(error),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
@@ -114,7 +117,7 @@ impl EtcdRunner {
         let mut data = DataDir::open(&args.dir, &args.name).await?;
         let guard = RollbackGuard::open(&args.runtime_dir, &args.name, &args.dir)?;
         process::preflight(&config)?;
-        if let Err(error) = interim::remove_leftovers(&data.files) {
+        if let Err(error) = reach::remove_leftovers(&data.files) {
             tracing::warn!("cannot write to --dir: {error}");
         }
         let address = supervisor_address(config.listen());
@@ -139,6 +142,9 @@ impl EtcdRunner {
 
     async fn supervise(&mut self) -> anyhow::Result<Infallible> {
         let (mut short_runs, mut failing) = (0, false);
+        if self.proof > Proof::Nothing && returning::may_be_left_behind(&self.supervisor).await {
+            self.proof = Proof::Nothing;
+        }
         loop {
             let forced = *self.supervisor.forced.borrow();
             let launch = match forced {
@@ -151,6 +157,7 @@ impl EtcdRunner {
             let was_short = end == End::GaveUp && started_at.elapsed() < SHORT_RUN;
             short_runs = if was_short { short_runs + 1 } else { 0 };
             let keeps_exiting = short_runs >= MAX_SHORT_RUNS;
+            *self.supervisor.failed_at.lock() = keeps_exiting.then(Instant::now);
             if keeps_exiting {
                 // First, since a starting etcd frees some of its log's room for a moment.
                 sleep(RETRY_PAUSE).await;
@@ -174,11 +181,12 @@ impl EtcdRunner {
         self.supervisor.metrics.unverified.set(1);
         let launch = tokio::select! {
             launch = admission::admit(&self.supervisor, failing) => launch,
-            never = interim::serve(&self.supervisor) => match never {},
+            never = witnesses::listen(&self.supervisor) => match never {},
         };
         self.supervisor.metrics.unverified.set(0);
-        self.supervisor.metrics.interim.set(0);
-        self.supervisor.lacks_writes.store(false, Ordering::Relaxed);
+        self.supervisor.metrics.absentees.set(0);
+        self.supervisor.metrics.lacks_writes.set(0);
+        *self.supervisor.witnesses.lock() = Default::default();
         *self.supervisor.given_up.lock() = None;
         Ok(launch)
     }

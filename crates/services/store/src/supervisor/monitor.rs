@@ -65,6 +65,7 @@ async fn read(supervisor: &Supervisor) -> Infallible {
                 if let Err(error) = supervisor.note_voters(count_voters(&list.members)) {
                     tracing::debug!("cannot write to --dir: {error}");
                 }
+                *supervisor.failed_at.lock() = None;
                 *supervisor.worked_at.lock() = Some(Instant::now());
                 sleep(SERVING_INTERVAL).await;
             }

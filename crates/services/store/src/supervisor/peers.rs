@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use meshgate_pki::{Credentials, Peer};
 use meshgate_telemetry::accept_strangers;
 use parking_lot::Mutex;
@@ -16,13 +16,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
 
 use super::arbiter::search_log;
 use super::config::supervisor_address;
-use super::decision::{Pin, Report, Stage};
+use super::decision::{Report, Stage};
 use super::state::{ForceStart, ForcedFleet, Supervisor};
 use super::wal::Wal;
 use crate::etcd::dial_tls;
@@ -30,6 +31,8 @@ use crate::lines::{receive, send};
 
 /// Supervisors ask each other again and again, so they can give up soon.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member that takes longer to report is also asked by way of the others.
+const DETOUR_AFTER: Duration = Duration::from_millis(300);
 /// An operator asks once, and a member in trouble may be slow. An order that is given up may still be obeyed.
 /// A search of the log gets as long.
 const LONG_TIMEOUT: Duration = Duration::from_secs(30);
@@ -54,8 +57,12 @@ pub(super) enum Ask {
     SearchLog { other: SocketAddr, revision: u64 },
     /// Answered by whether the log has every entry since the store began.
     IsLogWhole,
-    /// Answered by whether it has saved the pin, and still waits.
-    Pin(Pin),
+    /// Ask the member at this place for its report. Answered by an `Option<Report>`.
+    ReportOf(usize),
+    /// Answered by what witnesses have told it, as [`Heard`](super::witnesses::Heard).
+    Heard,
+    /// Answered by a [`reach::Answer`](super::reach::Answer).
+    Reach,
     /// An operator's word that the members of these names are gone. Answered by an `Outcome`.
     GiveUp(Vec<String>),
     /// The same from the supervisor that has checked it, with their places. Answered by `()`.
@@ -114,7 +121,7 @@ async fn converse(
 async fn answer(
     ask: &Ask,
     stream: &mut (impl AsyncWrite + Unpin),
-    supervisor: &Supervisor,
+    supervisor: &Arc<Supervisor>,
 ) -> anyhow::Result<()> {
     match ask {
         Ask::Report => send(stream, &supervisor.report()).await,
@@ -132,7 +139,15 @@ async fn answer(
             }
             send(stream, &is_leaderless).await
         }
-        Ask::Pin(end) => send(stream, &super::interim::pin(supervisor, *end)).await,
+        Ask::ReportOf(member) => {
+            let link = supervisor.links.get(*member).context("not a member")?;
+            send(stream, &link.ask::<Report>(&Ask::Report).await.ok()).await
+        }
+        Ask::Heard => {
+            let heard = supervisor.witnesses.lock().heard.clone();
+            send(stream, &heard).await
+        }
+        Ask::Reach => send(stream, &super::reach::answer(supervisor)).await,
         Ask::GiveUp(names) => send(stream, &super::give_up::obey(supervisor, names).await).await,
         Ask::GoOnWithout(members) => {
             *supervisor.given_up.lock() = Some((members.clone(), Instant::now()));
@@ -211,6 +226,30 @@ pub(super) async fn gather(supervisor: &Supervisor) -> Vec<Option<Report>> {
         }
         let report = link.ask(&Ask::Report).await;
         report.inspect_err(|error| tracing::debug!("{error:#}")).ok()
+    }))
+    .await
+}
+
+/// The same, but a member that does not answer is asked by way of the others, since only one link may be cut.
+pub(super) async fn gather_by_any_way(supervisor: &Supervisor) -> Vec<Option<Report>> {
+    let (me, links) = (supervisor.config.me, &supervisor.links);
+    join_all((0..links.len()).map(async |member| {
+        if member == me {
+            return Some(supervisor.report());
+        }
+        let has_failed = Notify::new();
+        let ask = async |way: usize| {
+            if way == member {
+                return links[way]
+                    .ask(&Ask::Report)
+                    .await
+                    .inspect_err(|_| has_failed.notify_waiters());
+            }
+            tokio::select! { () = has_failed.notified() => {}, () = sleep(DETOUR_AFTER) => {} }
+            links[way].ask::<Option<Report>>(&Ask::ReportOf(member)).await?.context("it is silent")
+        };
+        let ways = (0..links.len()).filter(|&it| it != me).map(|way| Box::pin(ask(way)));
+        Some(timeout(EXCHANGE_TIMEOUT, select_ok(ways)).await.ok()?.ok()?.0)
     }))
     .await
 }

@@ -1,4 +1,4 @@
-//! Ends an etcd that runs but will never serve, or that keeps the others from forming a majority or from giving an interim copy.
+//! Ends an etcd that runs but will never serve, or that keeps the others from forming a majority.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -7,8 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::End;
 use super::admission::STALLED_AFTER;
-use super::decision::{Stage, lacks_only_waiters};
-use super::epochs::pending_start;
+use super::decision::{Report, Stage, WentOn};
 use super::peers::gather;
 use super::rejoin::{find_leader, find_majority};
 use super::state::Supervisor;
@@ -19,16 +18,12 @@ const UNREACHABLE_AFTER: Duration = Duration::from_secs(1);
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// etcd writes nothing while it reads a database.
 const STUCK_AFTER_PER_GIB: Duration = Duration::from_secs(60);
-/// For so many looks in a row, relays must want an interim copy. A proof of its disk is not given up lightly.
-const LOOKS_BEFORE_WAITING: u32 = 12;
 
 pub(super) async fn watch(supervisor: &Supervisor) -> End {
     let hung_after = supervisor.config.election_timeout() * STALLED_AFTER;
     let (mut well_at, mut progress_at, mut progress) = (Instant::now(), Instant::now(), None);
-    let mut wanted_looks = 0;
     loop {
         sleep(INTERVAL).await;
-        let wanted_before = std::mem::take(&mut wanted_looks);
         // Also keeps the log read, so that a report is quick.
         let own = supervisor.report();
         if supervisor.is_working() {
@@ -45,16 +40,6 @@ pub(super) async fn watch(supervisor: &Supervisor) -> End {
             let holds_others_up = reports.iter().flatten().any(|it| it.stage == Stage::Waiting);
             if holds_others_up && well_at.elapsed() > hung_after && !supervisor.is_working() {
                 return End::Hung;
-            }
-            let is_wanted = reports.iter().flatten().any(|it| it.is_copy_wanted);
-            if is_wanted && lacks_only_waiters(&reports) && pending_start(supervisor).is_none() {
-                wanted_looks = wanted_before + 1;
-            }
-            if wanted_looks == LOOKS_BEFORE_WAITING {
-                tracing::warn!(
-                    "there is no majority and agents wait; stopping etcd for an interim copy"
-                );
-                return End::Unproved;
             }
             // A learner that has asked for its vote may take the place of a member that has one.
             let may_lack_vote = own.is_promoting && !own.is_on_probation;
@@ -83,6 +68,7 @@ pub(super) async fn watch(supervisor: &Supervisor) -> End {
 }
 
 /// Logs which members the store is going on without. A reboot would then have to wait for them.
+/// It also forgets that a member was given up, once that is back.
 pub(super) async fn log_absences(supervisor: &Supervisor) -> Infallible {
     let members = &supervisor.config.args.members;
     let mut heard_at = vec![Some(Instant::now()); members.len()];
@@ -90,6 +76,15 @@ pub(super) async fn log_absences(supervisor: &Supervisor) -> Infallible {
         sleep(INTERVAL).await;
         let reports = gather(supervisor).await;
         let worked_at = *supervisor.worked_at.lock();
+        let forget = |went_on: &mut WentOn| {
+            let is_back = |it: Report| it.stage == Stage::Led && it.disk.log_end().is_some();
+            for (from, report) in went_on.iter_mut().zip(&reports) {
+                from.take_if(|_| report.is_some_and(is_back));
+            }
+        };
+        if let Err(error) = supervisor.data.lock().change_went_on(forget) {
+            tracing::debug!("cannot write to --dir: {error}");
+        }
         for ((member, report), heard_at) in members.iter().zip(reports).zip(&mut heard_at) {
             if report.is_some() {
                 if heard_at.replace(Instant::now()).is_none() {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
+use super::SHORT_RUN;
 use super::config::{Config, Member};
 use super::data::{DataDir, Files};
 use super::decision::{Disk, Report, Stage, are_few};
@@ -20,6 +21,8 @@ use super::give_up::GivenUp;
 use super::metrics::Metrics;
 use super::peers::{Link, gather};
 use super::process::Launch;
+use super::reach::Reading;
+use super::witnesses::Witnesses;
 use crate::backup::{fleet::Fleet, milestone::LogEnd};
 use crate::etcd::Connection;
 use crate::etcd::membership::{GetStatus, Status};
@@ -29,9 +32,6 @@ const SIZE_TIMEOUT: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member works if a read through it has succeeded this recently.
 const WORKING_FOR: Duration = Duration::from_secs(3);
-
-/// A relay that wants an interim copy asks several times in this time.
-const WANTED_FOR: Duration = Duration::from_millis(1500);
 
 /// An operator's override, which applies to one start only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +84,10 @@ pub(super) struct Supervisor {
     /// What came with the latest order.
     pub forced_fleet: Mutex<Option<ForcedFleet>>,
     pub given_up: Mutex<GivenUp>,
-    /// See [`Report::lacks_writes`].
-    pub lacks_writes: AtomicBool,
-    /// When a relay last asked for an interim copy.
-    pub copy_asked_at: Mutex<Option<Instant>>,
+    pub witnesses: Mutex<Witnesses>,
+    pub reading: Mutex<Reading>,
+    /// When etcd last exited, if [it keeps doing so](Report::keeps_exiting).
+    pub failed_at: Mutex<Option<Instant>>,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
@@ -130,8 +130,9 @@ impl Supervisor {
             orders: Mutex::default(),
             forced_fleet: Mutex::default(),
             given_up: Mutex::default(),
-            lacks_writes: AtomicBool::new(false),
-            copy_asked_at: Mutex::default(),
+            witnesses: Mutex::default(),
+            reading: Mutex::default(),
+            failed_at: Mutex::default(),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
             trials: Mutex::default(),
@@ -176,12 +177,11 @@ impl Supervisor {
     /// The log is read now: others must not take a running member for less advanced than it is.
     pub fn report(&self) -> Report {
         let (stage, is_on_probation) = (*self.stage.lock(), self.is_on_probation());
-        let lacks_writes = stage == Stage::Waiting && self.lacks_writes.load(Ordering::Relaxed);
-        let is_copy_wanted = self.copy_asked_at.lock().is_some_and(|at| at.elapsed() < WANTED_FOR);
+        let keeps_exiting = self.failed_at.lock().is_some_and(|at| at.elapsed() < SHORT_RUN);
         let mut data = self.data.lock();
         let (is_promoting, token) = (data.is_promoting(), data.token());
         let has_few_voters = data.has_few_voters();
-        let (disk, pin, term_ends) = (data.inspect(), data.pin(), data.wal.term_ends());
+        let (disk, went_on) = (data.inspect(), data.went_on());
         Report {
             stage,
             disk,
@@ -189,10 +189,8 @@ impl Supervisor {
             is_promoting,
             has_few_voters,
             token,
-            pin,
-            term_ends,
-            lacks_writes,
-            is_copy_wanted,
+            keeps_exiting,
+            went_on,
         }
     }
 
@@ -281,6 +279,10 @@ impl Supervisor {
             }
         }
         *said = waiting_for;
+    }
+
+    pub fn waits_for(&self) -> String {
+        self.said.lock().clone().unwrap_or("it is starting".into())
     }
 
     /// Where this member's etcd takes clients now.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::decision::{Log, Position, TermEnds};
+use super::decision::{Log, Position};
 use crate::etcd::logged::LoggedPuts;
 
 /// The newest segment may be too new to hold an entry.
@@ -110,7 +110,8 @@ pub(super) struct Wal {
     crc: u32,
     log: Log,
     vote: u64,
-    term_ends: TermEnds,
+    /// The last entry that is not just a new leader's empty one.
+    last_request: Position,
     /// etcd ignores a snapshot until a commit index that covers it follows.
     snapshot: Option<Position>,
     /// Whether what has been read leaves out an entry, counting from the very first.
@@ -122,8 +123,8 @@ pub(super) struct Wal {
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
         let (mark, last) = (Mark::default(), Bytes::new());
-        let (log, term_ends, snapshot, puts) = Default::default();
-        Self { dir, mark, last, crc: 0, log, vote: 0, term_ends, snapshot, has_gap: false, puts }
+        let (log, last_request, snapshot, puts) = Default::default();
+        Self { dir, mark, last, crc: 0, log, vote: 0, last_request, snapshot, has_gap: false, puts }
     }
 
     /// Whether the log in `dir` holds every entry from the very first up to `index`, undamaged.
@@ -162,8 +163,8 @@ impl Wal {
         self.log
     }
 
-    pub fn term_ends(&self) -> TermEnds {
-        self.term_ends
+    pub fn last_request(&self) -> Position {
+        self.last_request
     }
 
     /// Whether what has been read is all that this log ever held.
@@ -274,8 +275,10 @@ impl Wal {
                 let Entry { term, index, request } = Entry::decode(record.data.clone())?;
                 self.puts.iter_mut().for_each(|puts| puts.note(request.clone()));
                 self.has_gap |= index > self.log.last.index + 1;
-                self.term_ends.append(self.log.last, Position { term, index });
                 self.log.last = Position { term, index };
+                if !request.is_empty() {
+                    self.last_request = self.log.last;
+                }
             }
             SNAPSHOT => {
                 let Snapshot { term, index } = Snapshot::decode(data)?;
@@ -288,9 +291,7 @@ impl Wal {
                 // A member's own snapshots lie within its log. One from the leader replaces it.
                 let snapshot = self.snapshot.take_if(|snapshot| snapshot.index <= commit);
                 let newer = snapshot.filter(|it| it.index > last.index || it.term > last.term);
-                if newer.is_some() {
-                    (self.has_gap, self.term_ends) = (true, TermEnds::default());
-                }
+                self.has_gap |= newer.is_some();
                 self.log.last = newer.unwrap_or(last);
             }
             _ => {}

@@ -15,6 +15,10 @@ meshgate_found_flags: []
 # next restart, which the role leaves to you.
 meshgate_settings: {}
 
+# After a power cut that a store member does not survive, no VM talks until you run `meshgate give-up`. Set this if no
+# member's disk is ever put back to a snapshot or a backup, and the members do that themselves. See docs/operating/power-cut.md.
+meshgate_auto_give_up: false
+
 # How many proxies of web load balancers a host takes. Set it for a few hosts in each zone. The role never lowers it to 0.
 meshgate_proxies: 0
 

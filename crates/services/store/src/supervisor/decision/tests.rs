@@ -12,10 +12,11 @@ fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
 
 fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
     let reports = reports.to_vec();
-    Situation { me, reports, others_have_majority: false, forced: None, stalled: false }
+    let hearing = Hearing::HeldBy(Position::default());
+    Situation { me, reports, others_have_majority: false, forced: None, stalled: false, hearing }
 }
 
-pub(super) fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
+fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
     (0..reports.len()).map(|me| decide(&situation(me, reports))).collect()
 }
 
@@ -42,6 +43,58 @@ fn one_silent_member_holds_up_those_in_doubt_until_an_operator_vouches() {
         let forced = Situation { forced: Some(ForceStart::Current), ..situation(0, &reports) };
         assert_eq!(decide(&forced) == Decision::Start, if_forced);
         assert_eq!(decide(&Situation { others_have_majority: true, ..forced }), Decision::Rejoin);
+    }
+}
+
+#[test]
+fn an_empty_disk_stands_in_for_a_log_only_once_the_others_hold_what_the_witnesses_do() {
+    let held_by = |index| Hearing::HeldBy(Position { term: 2, index });
+    for (third, hearing, starts) in [
+        (EMPTY, held_by(9), true),
+        (EMPTY, held_by(10), false),
+        (EMPTY, Hearing::Ahead("h".into()), false),
+        (Disk::Damaged, Hearing::Open(String::new()), false),
+        (log(1), Hearing::Open(String::new()), true),
+    ] {
+        for me in 0..2 {
+            let reports = waiting(&[log(9), log(7), third]);
+            let decision =
+                decide(&Situation { hearing: hearing.clone(), ..situation(me, &reports) });
+            let expected = if starts { Decision::Start } else { Decision::Wait(Wait::Witnesses) };
+            assert_eq!(decision, expected, "{third:?} {hearing:?}");
+        }
+    }
+}
+
+#[test]
+fn a_failing_member_is_absent_only_if_its_log_holds_the_others_up() {
+    for (end, expected) in [(9, &[0][..]), (8, &[])] {
+        let mut reports = waiting(&[log(end), log(8), log(7)]);
+        reports[0] = Some(Report { keeps_exiting: true, ..Report::new(log(end), Stage::Started) });
+        assert_eq!(absentees(1, &reports), expected);
+    }
+    let mut reports = waiting(&[log(9), log(8), log(7)]);
+    reports[0] = None;
+    assert_eq!(absentees(1, &reports), [0]);
+    assert_eq!(decisions(&without(&[0], &reports)), [LATER, Decision::Start, Decision::Start]);
+    reports[2] = Some(Report::new(EMPTY, Stage::Waiting));
+    assert!(absentees(1, &reports).is_empty());
+}
+
+#[test]
+fn a_member_was_left_behind_only_if_the_others_have_gone_on_from_a_shorter_log() {
+    let at = |index| Position { term: 2, index };
+    for (last, others_end, others_stage, expected) in [
+        (8, 20, Stage::Waiting, true),
+        (8, 7, Stage::Started, true),
+        (8, 7, Stage::Waiting, false),
+        (7, 20, Stage::Led, false),
+    ] {
+        let mut reports = vec![Some(Report::new(log(others_end), others_stage)); 3];
+        reports[0] = Some(Report::new(log(last), Stage::Waiting));
+        assert!(!was_left_behind(0, at(last), &reports));
+        reports[1].as_mut().unwrap().went_on[0] = Some(at(7));
+        assert_eq!(was_left_behind(0, at(last), &reports), expected);
     }
 }
 

@@ -1,0 +1,79 @@
+//! A member that was given up may return with writes that the others lack. It keeps a copy of them before it takes part again.
+//!
+//! Nothing on its disk shows whether their callers were answered. If no other disk was old, they were not.
+
+use std::convert::Infallible;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::decision::{Report, was_left_behind};
+use super::peers::{Ask, Link};
+use super::reach::duplicate;
+use super::state::Supervisor;
+
+/// Begins the name of each copy in `--dir`.
+const KEPT: &str = "given-up-";
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a member that could start at once waits for the others' reports.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// For a disk that is proved current, and so would start without asking.
+pub(super) async fn may_be_left_behind(supervisor: &Supervisor) -> bool {
+    let (me, own) = (supervisor.config.me, supervisor.report());
+    let ask = async |(member, link): (usize, &Link)| match member == me {
+        true => Some(own),
+        false => timeout(REPORT_TIMEOUT, link.ask(&Ask::Report)).await.ok()?.ok(),
+    };
+    let reports = join_all(supervisor.links.iter().enumerate().map(ask)).await;
+    was_left_behind(me, supervisor.data.lock().wal.last_request(), &reports)
+}
+
+/// Returns whether this member has such writes. Then it must not go on from its log if it can help that:
+/// the others may have given the same terms and indexes to other entries.
+pub(super) async fn keep_writes(
+    supervisor: &Supervisor,
+    reports: &[Option<Report>],
+) -> anyhow::Result<bool> {
+    let last = supervisor.data.lock().wal.last_request();
+    if !was_left_behind(supervisor.config.me, last, reports) {
+        return Ok(false);
+    }
+    let kept = supervisor.files.root().join(format!("{KEPT}{}-{}", last.term, last.index));
+    if !kept.exists() {
+        let why = "this member was given up, and must keep writes that the others lack";
+        let (copy, to) = (duplicate(supervisor).await.context(why)?, kept.clone());
+        let files = supervisor.files.clone();
+        let save = move || {
+            let root = fs::File::open(files.root())?;
+            rustix::fs::syncfs(&root)?;
+            fs::rename(copy.path(), to)?;
+            root.sync_all()
+        };
+        spawn_blocking(save).await?.context(why)?;
+        tracing::error!(
+            "this member was given up, and has writes that the others lack; kept its files as {}",
+            kept.display()
+        );
+    }
+    Ok(true)
+}
+
+/// The alert lasts until an operator has removed the copies.
+pub(super) async fn count_copies(supervisor: &Supervisor) -> Infallible {
+    loop {
+        let files = supervisor.files.clone();
+        let count = move || {
+            let names = fs::read_dir(files.root())?.flatten().map(|it| it.file_name());
+            io::Result::Ok(names.filter(|it| it.to_string_lossy().starts_with(KEPT)).count())
+        };
+        if let Ok(Ok(count)) = spawn_blocking(count).await {
+            supervisor.metrics.given_up_copies.set(count as i64);
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
