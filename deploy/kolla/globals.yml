@@ -8,6 +8,9 @@ meshgate_protect: [10.0.0.0/16]
 meshgate_public_pool: 198.18.0.0/15
 # The name servers that answer guests' queries for outside names.
 meshgate_dns_forwarders: []
+# After a power cut that a store member does not survive, no VM talks until you run `meshgate give-up`. Set this if no
+# member's disk is ever put back to a snapshot or a backup, and the members do that themselves. See docs/operating/power-cut.md.
+meshgate_auto_give_up: false
 
 # This turns off Open vSwitch and OVN too.
 enable_neutron: false

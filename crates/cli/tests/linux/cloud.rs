@@ -217,14 +217,20 @@ impl Cloud {
 
     /// Restarts it with each word of its command line passed through `edit`.
     pub fn restart_with(&mut self, agent: &str, edit: impl Fn(&str) -> &str) {
+        self.restart_adding(agent, edit, &[]);
+    }
+
+    /// The same, with more flags.
+    pub fn restart_adding(&mut self, agent: &str, edit: impl Fn(&str) -> &str, flags: &[&str]) {
         let words: Vec<String> =
             serde_json::from_value(self.process(agent)["command"].clone()).unwrap();
         let log = File::create(self.dir.path().join(format!("logs/{agent}-again.log"))).unwrap();
         let mut command = Command::new(edit(&words[0]));
-        let child =
-            die_with_parent(command.args(words[1..].iter().map(|word| edit(word))).stderr(log))
-                .spawn()
-                .unwrap();
+        let child = die_with_parent(
+            command.args(words[1..].iter().map(|word| edit(word))).args(flags).stderr(log),
+        )
+        .spawn()
+        .unwrap();
         self.restarted.insert(agent.to_owned(), child);
     }
 

@@ -1,6 +1,7 @@
 //! Everything loses power, and one of three store members stays dead.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, UdpSocket},
     process::Command,
@@ -8,6 +9,7 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_launcher::Silence;
 use meshgate_testkit::Receive;
 use serde_json::{Value, json};
 
@@ -29,6 +31,9 @@ struct Site {
     guests: [Guest; 2],
     rule: String,
     off: Vec<&'static str>,
+    silences: BTreeMap<&'static str, Silence>,
+    /// For members that start from now on.
+    member_flags: &'static [&'static str],
     cloud: Cloud,
 }
 
@@ -44,7 +49,14 @@ impl Site {
         });
         let rule = tenant.create(&cloud, "security_group_rule", rule);
         let rule = format!("/v2.0/security-group-rules/{}", id(&rule));
-        let site = Self { guests, rule, off: Vec::new(), cloud };
+        let site = Self {
+            guests,
+            rule,
+            off: Vec::new(),
+            silences: BTreeMap::new(),
+            member_flags: &[],
+            cloud,
+        };
         eventually("the rule admits", || site.passes(CLOSING_PORT));
         Some(site)
     }
@@ -86,6 +98,10 @@ impl Site {
             let lock = fs::File::open(format!("{}/lock", flag(&self.cloud, name, "--dir")));
             lock.unwrap().lock().unwrap();
             fs::remove_dir_all(flag(&self.cloud, name, "--runtime-dir")).unwrap();
+            let members = flag(&self.cloud, name, "--members");
+            let address =
+                members.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix('='));
+            self.silences.insert(name, Silence::at(address.unwrap().parse().unwrap()).unwrap());
         }
     }
 
@@ -95,7 +111,8 @@ impl Site {
 
     fn switch_on_all_but(&mut self, dead: &[&str]) {
         for name in self.off.extract_if(.., |it| !dead.contains(it)) {
-            self.cloud.restart(name);
+            let flags = self.silences.remove(name).map_or(&[][..], |_| self.member_flags);
+            self.cloud.restart_adding(name, |word| word, flags);
         }
     }
 
@@ -153,8 +170,9 @@ impl Site {
 }
 
 #[test]
-fn vms_talk_after_each_power_cut_beside_a_dead_member_and_writes_wait_for_it() {
+fn with_the_word_in_advance_vms_talk_after_each_power_cut_beside_a_dead_member() {
     let Some(mut site) = Site::start() else { return };
+    site.member_flags = &["--auto-give-up"];
     // So only one of the two that return has the deletion.
     site.switch_off("store-1");
     site.delete_rule();
@@ -170,18 +188,16 @@ fn vms_talk_after_each_power_cut_beside_a_dead_member_and_writes_wait_for_it() {
         site.await_traffic_without_the_rule();
         eventually("a gateway serves", || gauge(&site.cloud, "gateway-0", "healthy") == 1);
         site.guests[0].exchange(SERVER, &site.cloud.internet);
-        assert!(MEMBERS[..2].iter().all(|it| !site.log(it).contains("starting etcd")));
+        site.await_writes();
     }
-    // A relay that starts late meets members that already offer their copy.
-    site.switch_on_all_but(&["store-2"]);
-    site.await_words("relay-1", "serving its members' interim copy");
     site.switch_on_all_but(&[]);
     site.await_writes();
 }
 
 #[test]
-fn vms_talk_although_one_member_has_kept_its_power() {
+fn with_the_word_in_advance_vms_talk_although_one_member_has_kept_its_power() {
     let Some(mut site) = Site::start() else { return };
+    site.member_flags = &["--auto-give-up"];
     site.switch_off("store-1");
     site.delete_rule();
     ["store-2"].into_iter().chain(SERVERS).chain(AGENTS).for_each(|it| site.switch_off(it));
@@ -192,7 +208,7 @@ fn vms_talk_although_one_member_has_kept_its_power() {
 }
 
 #[test]
-fn one_old_disk_beside_a_current_one_stops_no_vm_and_one_command_brings_writes_back() {
+fn by_default_nothing_is_served_beside_a_dead_member_until_one_command_is_given() {
     let Some(mut site) = Site::start() else { return };
     let roll_back = site.take_image("store-0");
     site.switch_on_all_but(&[]);
@@ -204,13 +220,22 @@ fn one_old_disk_beside_a_current_one_stops_no_vm_and_one_command_brings_writes_b
     site.cut_power();
     roll_back();
     site.switch_on_all_but(&["store-2"]);
-    site.await_traffic_without_the_rule();
-
     site.await_words("store-0", "meshgate give-up store-2 --member");
+    let says_so = || {
+        site.cloud
+            .try_call(Request::get("/meshgate/v1/status"))
+            .is_ok_and(|it| it.to_string().contains("meshgate give-up store-2 --member"))
+    };
+    eventually("the status gives the command", says_so);
+    (0..8).for_each(|_| assert!(!site.passes(CLOSING_PORT) && !site.passes(OPEN_PORT)));
+    assert!(MEMBERS[..2].iter().all(|it| !site.log(it).contains("starting etcd")));
+
     assert!(site.give_up("store-1").1.contains("store-1 answers"));
-    // On a busy machine the command may stop waiting before the election.
-    let (has_leader, said) = site.give_up("store-2");
-    assert!(has_leader || said.contains("no leader has been elected yet"), "{said}");
+    // On a busy machine the command may stop waiting before the log has been read, or before the election.
+    eventually("the word is taken", || {
+        let (has_leader, said) = site.give_up("store-2");
+        has_leader || said.contains("no leader has been elected yet")
+    });
     site.await_writes();
     site.switch_on_all_but(&[]);
     site.await_words("store-2", "serving");
@@ -232,12 +257,11 @@ fn an_old_disk_beside_a_lagging_one_is_noticed_and_the_third_member_brings_the_w
         fs::write(format!("{}/config.log", flag(&site.cloud, agent, "--dir")), log).unwrap();
     }
     site.switch_on_all_but(&["store-2", "host-2"]);
-    for relay in &SERVERS[..2] {
-        site.await_words(relay, "gateway-1 holds changes that the waiting store members lack");
-    }
-    site.await_words("store-0", "agents hold writes that the waiting members lack");
+    site.await_words("store-0", "gateway-1 holds writes that the remaining members lack");
     (0..8).for_each(|_| assert!(!site.passes(CLOSING_PORT) && !site.passes(OPEN_PORT)));
-    assert!(site.give_up("store-2").1.contains("one of their disks is old"));
+    eventually("the word is refused", || {
+        site.give_up("store-2").1.contains("one of their disks is old")
+    });
 
     site.switch_on_all_but(&[]);
     site.await_writes();

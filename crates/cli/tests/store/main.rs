@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod disks;
 mod disputes;
+mod giving_up;
 mod identities;
 mod listings;
 mod members;

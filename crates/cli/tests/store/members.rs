@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 
-use meshgate_launcher::Loopback;
+use meshgate_launcher::{Loopback, Silence};
 use meshgate_model::Transaction;
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Store, StoreArgs, testing::etcd_binary};
@@ -32,6 +32,8 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 
 pub struct Members {
     supervisors: Vec<Option<Child>>,
+    /// For those that are off.
+    silences: Vec<Option<Silence>>,
     /// More flags for every supervisor.
     pub flags: Vec<String>,
     /// Settings for every etcd.
@@ -48,7 +50,8 @@ impl Members {
         let (dir, loopback) = (tempfile::tempdir().unwrap(), Loopback::any().unwrap());
         let supervisors = (0..count).map(|_| None).collect();
         let (flags, env, etcd) = (Vec::new(), Vec::new(), etcd_binary().unwrap());
-        let members = Self { supervisors, flags, env, etcd, loopback, dir };
+        let silences = (0..count).map(|_| None).collect();
+        let members = Self { supervisors, silences, flags, env, etcd, loopback, dir };
         let authority = Authority::store(&Secret::new("test")).unwrap();
         let issued = authority.issue_control("store", &[members.address(0).ip().to_string()]);
         issued.unwrap().save(members.path("credentials")).unwrap();
@@ -96,6 +99,7 @@ impl Members {
     }
 
     pub fn start(&mut self, member: usize) {
+        self.silences[member] = None;
         let list: Vec<_> = self.all().map(|it| format!("m{it}={}", self.address(it))).collect();
         let log = File::options().create(true).append(true).open(self.file("log", member)).unwrap();
         let mut command = Command::new(MESHGATE);
@@ -196,6 +200,8 @@ impl Members {
 
     pub fn power_off(&mut self, member: usize) {
         self.kill(member);
+        let address = self.address(member);
+        self.silences[member].get_or_insert_with(|| Silence::at(address).unwrap());
         self.lose_guard(member);
         self.clear_log(member);
     }

@@ -24,7 +24,7 @@ mod setup;
 mod web;
 
 pub use cluster::Cluster;
-pub use faults::{Disk, Fault};
+pub use faults::{Disk, Fault, Silence};
 pub use layout::{Layout, Loopback, Machine, Place, PortRange, ProcessId, Role, Shape};
 pub use measure::{ApplyRecord, CommitRecord, CpuTime, WakeUps};
 pub use meshgate_pki::Secret;

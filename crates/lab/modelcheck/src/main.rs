@@ -40,14 +40,11 @@ fn main() -> ExitCode {
             println!("{setup:?}: {states} states, and taken twice after {failure:?}");
             failure.is_none()
         }),
-        Command::Power { entries } => {
-            let (has_old_member, has_old_agents, entries) = (true, true, entries.into());
-            let setup =
-                power::Setup { entries, has_old_member, has_old_agents, ..Default::default() };
-            let (states, failure) = power::search(&setup);
+        Command::Power { entries } => power::Setup::all(entries.into()).iter().all(|setup| {
+            let (states, failure) = power::search(setup);
             println!("{setup:?}: {states} states, and wrong after {failure:?}");
             failure.is_none()
-        }
+        }),
         Command::Search(setup) => is_safe(setup),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -1,35 +1,28 @@
-//! A model of a start after a power cut: three store members under Raft and their supervisors, a gateway and a host.
+//! A model of a start after a power cut: three store members under Raft, their supervisors, and a witness.
 //!
 //! An entry is known by its place and its term, and each is a write. Any member may stop at any time, and any two may
-//! fail to hear the third. Member 0's disk may be put back to an earlier image.
+//! fail to hear the third. Member 0's disk may be put back to an earlier image. The witness stands for the relay,
+//! agent or API server that holds the most, and may forget it.
 
 use crate::search::{Offer, shortest_history};
 
 const MEMBERS: [usize; 3] = [0, 1, 2];
-const GATEWAY: usize = 0;
-const HOST: usize = 1;
 
-/// A condition for starting a member, or for putting the interim copy into use.
+/// A condition for starting a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clause {
-    /// A member that has rebooted votes only once every member has reported. Without this there is no need of a copy.
+    /// A member that has rebooted votes only once every member has reported, or has been given up.
     EveryReport,
-    /// The copy is made only while a majority waits.
-    Majority,
-    /// It is that of their most advanced log.
+    /// Members that lag are never a majority by themselves.
     MostAdvanced,
-    /// They pin that log's end, and no member starts if the most advanced log lacks its own pin.
-    OwnPin,
-    /// Nor if it lacks another member's.
-    OthersPins,
-    /// No copy is made of a log that lacks a pin.
-    PinnedCopy,
-    /// The gateway's disk is not ahead of the copy.
+    /// No member is given up while the witness has a longer log than the others.
     Witness,
-    /// Nor is the agent's own.
-    OwnDisk,
-    /// A disk is also ahead if it has had a write in a later term than the copy ends in.
+    /// Nor while it has had a write in a later term than their logs end in.
     Term,
+    /// The same holds for an empty replacement.
+    Replacement,
+    /// A member that was given up keeps a copy of its log, if the others went on from a shorter one.
+    KeptCopy,
 }
 
 /// The bounds of a search.
@@ -39,15 +32,31 @@ pub struct Setup {
     pub entries: usize,
     /// Member 0 may boot on an earlier image of its disk.
     pub has_old_member: bool,
-    /// The agents may boot on old disks.
-    pub has_old_agents: bool,
-    /// An agent may never lose what it has used, even if no disk in reach shows that. No design meets this.
+    /// The operator may give a member up, or replace it by an empty one. Beside an old disk, that word is false.
+    pub gives_word: bool,
+    /// Even a false word may lose no confirmed write. No design meets this.
     pub is_strict: bool,
     /// The clause that is taken away.
     pub without: Option<Clause>,
 }
 
-/// What can happen. Members and agents are given by their numbers.
+impl Setup {
+    /// By default beside an old disk, with a true word, and with a false one.
+    pub fn all(entries: usize) -> [Self; 3] {
+        [(true, false), (false, true), (true, true)].map(|(has_old_member, gives_word)| Self {
+            entries,
+            has_old_member,
+            gives_word,
+            ..Self::default()
+        })
+    }
+
+    fn has(&self, clause: Clause) -> bool {
+        self.without != Some(clause)
+    }
+}
+
+/// What can happen. Members are given by their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Step {
@@ -58,10 +67,11 @@ pub enum Step {
     TakeImage,
     BootOnImage,
     Start(usize),
+    StartWithout { me: usize, gone: usize },
+    Replace(usize),
     Rejoin(usize),
-    Apply(usize),
-    LoseDisk(usize),
-    UseInterim { agent: usize, member: usize, other: usize },
+    Witness,
+    Forget,
 }
 
 /// The terms of the entries, and then zeros.
@@ -87,7 +97,8 @@ impl Log {
 struct Disk {
     log: Log,
     term: u8,
-    pin: Log,
+    /// It has no vote until it has caught up.
+    is_empty: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -106,11 +117,14 @@ struct World {
     image: Option<Disk>,
     has_gone_back: bool,
     confirmed: Log,
-    /// What each agent has used last, and what its disk holds.
-    used: [Log; 2],
-    saved: [Log; 2],
-    /// As much of that as came from the running store. An interim copy names no term.
-    applied: [Log; 2],
+    witnessed: Log,
+    /// For each member that was given up, the most advanced of the other logs then.
+    went_on: [Option<Log>; 3],
+    /// The confirmed writes that a false word has lost.
+    lost: Option<Log>,
+    /// The last copy that each member has kept.
+    kept: [Log; 3],
+    has_word: bool,
     wrong: Option<&'static str>,
 }
 
@@ -124,14 +138,33 @@ impl World {
         log.0[log.len()] = *term;
     }
 
-    fn replicate(&mut self, leader: usize, follower: usize) {
-        self.disks[leader].pin = Log::default();
+    fn replicate(&mut self, leader: usize, follower: usize, setup: &Setup) {
+        let (log, theirs) = (self.disks[leader].log, self.disks[follower].log);
+        if !log.holds(self.confirmed) {
+            let is_excused = self.has_word && self.has_gone_back && !setup.is_strict;
+            self.require(is_excused, "a confirmed write is lost");
+            self.require(log.holds(self.witnessed), "a write that the witness holds is lost");
+            self.lost = self.lost.or(Some(self.confirmed));
+        }
+        if let Some(lost) = self.lost.filter(|&lost| self.kept.iter().all(|it| !it.holds(lost))) {
+            let is_last_copy =
+                self.went_on[follower].is_some() && theirs.holds(lost) && !log.holds(lost);
+            self.require(!is_last_copy, "a member that was given up drops a lost write");
+        }
         (self.disks[follower], self.stages[follower]) = (self.disks[leader], Stage::Voting);
-        let log = self.disks[leader].log;
-        self.require(log.holds(self.confirmed), "a confirmed write is lost");
-        let continues = self.used.iter().all(|it| log.holds(*it));
-        self.require(continues, "the store goes on without a write that an agent uses");
-        self.confirmed = log;
+        (self.went_on[leader], self.went_on[follower], self.confirmed) = (None, None, log);
+    }
+
+    /// What a member does before it takes part again.
+    fn keep_copy(&mut self, member: usize, setup: &Setup) {
+        let log = self.disks[member].log;
+        let Some(from) = self.went_on[member] else { return };
+        let others = || MEMBERS.into_iter().filter(|&it| it != member);
+        let has_gone_on = others().all(|it| self.stages[it] != Stage::Waiting)
+            || others().any(|it| self.disks[it].log.end() > from.end());
+        if has_gone_on && log.end() > from.end() && setup.has(Clause::KeptCopy) {
+            self.kept[member] = log;
+        }
     }
 
     fn raft_steps(&self, setup: &Setup, offer: Offer<Step, Self>) {
@@ -154,12 +187,13 @@ impl World {
                 }
                 if leads && own.term >= theirs.term {
                     let step = Step::Replicate { leader, follower: other };
-                    offer(step, &|it| it.replicate(leader, other));
+                    offer(step, &|it| it.replicate(leader, other, setup));
                     let third = 3 - leader - other;
                     if !runs(&third) {
                         offer(Step::Rejoin(third), &|it| {
-                            it.replicate(leader, other);
-                            it.replicate(leader, third);
+                            it.replicate(leader, other, setup);
+                            it.keep_copy(third, setup);
+                            it.replicate(leader, third, setup);
                         });
                     }
                 }
@@ -167,48 +201,49 @@ impl World {
         }
     }
 
-    /// The supervisors' rule, on the reports of those who are `heard`.
-    fn may_start(&self, me: usize, heard: &[usize], setup: &Setup) -> bool {
-        let logs = || heard.iter().map(|&it| self.disks[it].log);
-        let best = logs().max_by_key(|it| it.end()).unwrap_or_default();
-        let heeds = |member: &&usize| match setup.without {
-            Some(Clause::OwnPin) => false,
-            Some(Clause::OthersPins) => **member == me,
-            _ => true,
-        };
+    /// The most advanced log of those that are `heard`, if the supervisors' rule lets `me` start.
+    fn may_start(&self, me: usize, heard: &[usize], setup: &Setup) -> Option<Log> {
+        let disks = || heard.iter().map(|&it| self.disks[it]).filter(|it| !it.is_empty);
+        let best = disks().map(|it| it.log).max_by_key(|it| it.end())?;
         let lags_and_votes =
             |&it: &usize| self.disks[it].log != best && self.stages[it] != Stage::Waiting;
-        heard.iter().all(|&it| self.stages[it] != Stage::Leading)
-            && heard.iter().filter(heeds).all(|&it| best.holds(self.disks[it].pin))
-            && (self.disks[me].log == best || !heard.iter().any(lags_and_votes))
+        let outvotes = self.disks[me].log != best && heard.iter().any(lags_and_votes);
+        let (term, length) = self.witnessed.end();
+        let is_witness_ahead = setup.has(Clause::Witness) && length > best.len()
+            || setup.has(Clause::Term) && term > best.end().0;
+        let lacks_a_log = heard.len() < 3 || disks().count() < 3 && setup.has(Clause::Replacement);
+        let may = !self.disks[me].is_empty
+            && disks().count() >= 2
+            && heard.iter().all(|&it| self.stages[it] != Stage::Leading)
+            && !(outvotes && setup.has(Clause::MostAdvanced))
+            && !(lacks_a_log && is_witness_ahead);
+        may.then_some(best)
     }
 
-    fn interim_steps(&self, member: usize, other: usize, setup: &Setup, offer: Offer<Step, Self>) {
-        let meets = |clause, holds: bool| holds || setup.without == Some(clause);
-        let (copy, theirs) = (self.disks[member].log, self.disks[other]);
-        let is_pinned = copy.holds(theirs.pin) && copy.holds(self.disks[member].pin);
-        let is_not_ahead = |agent: usize| {
-            self.saved[agent].len() <= copy.len()
-                && meets(Clause::Term, self.applied[agent].end().0 <= copy.end().0)
+    fn start_steps(&self, me: usize, setup: &Setup, offer: Offer<Step, Self>) {
+        let start = |it: &mut Self| {
+            it.keep_copy(me, setup);
+            it.stages[me] = Stage::Voting;
         };
-        let is_offered = meets(Clause::Majority, self.stages[other] == Stage::Waiting)
-            && meets(Clause::MostAdvanced, copy.end() >= theirs.log.end())
-            && meets(Clause::PinnedCopy, is_pinned)
-            && meets(Clause::Witness, is_not_ahead(GATEWAY));
-        let takes = |&agent: &usize| is_offered && meets(Clause::OwnDisk, is_not_ahead(agent));
-        for agent in [GATEWAY, HOST].into_iter().filter(takes) {
-            offer(Step::UseInterim { agent, member, other }, &|it| {
-                let is_whole = copy.holds(it.confirmed) && it.used.iter().all(|it| copy.holds(*it));
-                if setup.is_strict || !it.has_gone_back {
-                    it.require(is_whole, "an agent goes without a write");
-                }
-                for witness in [GATEWAY, agent] {
-                    it.require(it.saved[witness].len() <= copy.len(), "a disk shows more");
-                    it.require(copy.holds(it.applied[witness]), "a disk shows another write");
-                }
-                it.require(is_pinned, "a member knows of a longer copy");
-                (it.disks[member].pin, it.disks[other].pin) = (copy, copy);
-                (it.used[agent], it.saved[agent]) = (copy, copy);
+        if self.may_start(me, &MEMBERS, setup).is_some() {
+            offer(Step::Start(me), &start);
+        }
+        for gone in MEMBERS.into_iter().filter(|&it| it != me) {
+            // With intact disks it does no harm if the silent member runs.
+            let is_off = self.stages[gone] == Stage::Waiting || !setup.has_old_member;
+            let may = setup.gives_word && is_off || !setup.has(Clause::EveryReport);
+            if let Some(best) = self.may_start(me, &[me, 3 - me - gone], setup).filter(|_| may) {
+                offer(Step::StartWithout { me, gone }, &|it| {
+                    it.went_on[gone] =
+                        it.went_on[gone].into_iter().chain([best]).min_by_key(|it| it.end());
+                    it.has_word = setup.gives_word;
+                    start(it);
+                });
+            }
+        }
+        if setup.gives_word && self.disks.iter().all(|it| !it.is_empty) {
+            offer(Step::Replace(me), &|it| {
+                (it.disks[me], it.has_word) = (Disk { is_empty: true, ..Disk::default() }, true);
             });
         }
     }
@@ -216,18 +251,10 @@ impl World {
     fn steps(&self, setup: &Setup, offer: Offer<Step, Self>) {
         self.raft_steps(setup, offer);
         for me in MEMBERS {
-            if self.stages[me] != Stage::Waiting {
+            if self.stages[me] == Stage::Waiting {
+                self.start_steps(me, setup, offer);
+            } else {
                 offer(Step::Reboot(me), &|it| it.stages[me] = Stage::Waiting);
-                continue;
-            }
-            let others = || MEMBERS.into_iter().filter(|&it| it != me);
-            let two_do = setup.without == Some(Clause::EveryReport)
-                && others().any(|other| self.may_start(me, &[me, other], setup));
-            if two_do || self.may_start(me, &MEMBERS, setup) {
-                offer(Step::Start(me), &|it| it.stages[me] = Stage::Voting);
-            }
-            if setup.without != Some(Clause::EveryReport) {
-                others().for_each(|other| self.interim_steps(me, other, setup, offer));
             }
         }
         match self.image {
@@ -240,19 +267,13 @@ impl World {
             }),
             _ => {}
         }
-        for agent in [GATEWAY, HOST] {
-            if self.confirmed.len() > self.used[agent].len() {
-                let log = self.confirmed;
-                offer(Step::Apply(agent), &|it| {
-                    (it.used[agent], it.saved[agent], it.applied[agent]) = (log, log, log);
-                });
-            }
-            if setup.has_old_agents {
-                offer(Step::LoseDisk(agent), &|it| {
-                    (it.saved[agent], it.applied[agent]) = Default::default();
-                });
-            }
+        let serves = |it: usize| {
+            self.stages[it] == Stage::Leading && self.disks[it].log.holds(self.confirmed)
+        };
+        if MEMBERS.into_iter().any(serves) {
+            offer(Step::Witness, &|it| it.witnessed = it.confirmed);
         }
+        offer(Step::Forget, &|it| it.witnessed = Log::default());
     }
 }
 

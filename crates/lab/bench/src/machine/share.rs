@@ -40,6 +40,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         capture_sample: Some(capture_sample(&site.plan)),
         agent_faults: !site.plan.faults.is_empty(),
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
+        auto_give_up: site.plan.faults.iter().any(|it| it.is_power_cut()),
         hold_down_ms: Some(site.plan.spec.fleet.hold_down_ms),
         key_lifetime_s: Some(site.plan.spec.fleet.key_lifetime_s),
         projects: if has_members {

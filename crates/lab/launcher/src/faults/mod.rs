@@ -6,6 +6,7 @@
 
 mod disk;
 mod network;
+mod silence;
 mod slow;
 
 use std::time::{Duration, Instant};
@@ -18,10 +19,11 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
 pub(crate) use network::Network;
+pub use silence::Silence;
 
 use crate::cluster::Member;
 use crate::process::{blocking, in_parallel};
-use crate::{Cluster, ProcessId};
+use crate::{Cluster, Place, ProcessId, Role};
 
 /// A kill waits no longer than this for its victim's last counters.
 const LAST_COUNTERS_TIMEOUT: Duration = Duration::from_millis(20);
@@ -70,6 +72,8 @@ pub(crate) struct Conditions {
     kills: u32,
     pauses: u32,
     cuts: u32,
+    /// While a store member's machine is off.
+    silence: Option<Silence>,
     /// The latest counts.
     delays: Vec<[u32; 2]>,
     /// What the running agent was last told.
@@ -170,7 +174,12 @@ impl Cluster {
             disk.lose_memory(&member.launch)?;
             member.launch.data_dir.iter().try_for_each(|data| disk.install(data))
         })
-        .await
+        .await?;
+        let Place { id, address, .. } = member.place;
+        if id.role == Role::Store && disk == Disk::Rebooted && conditions.silence.is_none() {
+            conditions.silence = Some(blocking(move || Ok(Silence::at(address)?)).await?);
+        }
+        Ok(())
     }
 
     async fn restart(
@@ -181,6 +190,7 @@ impl Cluster {
     ) -> Result<()> {
         count(&mut conditions.kills, false);
         if conditions.kills == 0 && member.pid().is_none() {
+            conditions.silence = None;
             // A member's rollback guard is written some time after its death.
             if !member.place.id.role.is_agent() {
                 disk.lose_memory(&member.launch)?;

@@ -82,6 +82,8 @@ pub struct Options {
     /// Whether store members, API servers and relays can be cut off. Their connections to each
     /// other then run through the launcher, which costs time.
     pub control_cuts: bool,
+    /// Whether store members get `--auto-give-up`.
+    pub auto_give_up: bool,
     /// Further projects, each of which gets one member with a token.
     pub projects: Vec<String>,
     /// Further flags for every API server.
@@ -119,6 +121,7 @@ impl Options {
             capture_sample: None,
             agent_faults: false,
             control_cuts: false,
+            auto_give_up: false,
             projects: Vec::new(),
             api_flags: Vec::new(),
             hold_down_ms: None,

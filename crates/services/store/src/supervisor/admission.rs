@@ -187,7 +187,7 @@ async fn claim(
     if decision == Decision::Start {
         let from = now.reports.iter().flatten().filter_map(|it| it.disk.log_end()).max();
         let note = |went_on: &mut WentOn| {
-            given_up.iter().for_each(|&it| went_on[it] = went_on[it].or(from))
+            given_up.iter().for_each(|&it| went_on[it] = went_on[it].into_iter().chain(from).min())
         };
         let noted = supervisor.data.lock().change_went_on(note);
         noted.map_err(|error| format!("cannot write to --dir: {error}"))?;

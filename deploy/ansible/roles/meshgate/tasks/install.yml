@@ -20,6 +20,16 @@
   changed_when: false
   check_mode: false
 
+- name: Give the store's members the word in advance
+  ansible.builtin.lineinfile:
+    path: /etc/meshgate/meshgate.env
+    create: true
+    mode: "0644"
+    regexp: ^MESHGATE_AUTO_GIVE_UP=
+    line: MESHGATE_AUTO_GIVE_UP=yes
+    state: "{{ 'present' if meshgate_auto_give_up | bool else 'absent' }}"
+  when: "'meshgate_control' in group_names"
+
 # What `found` has put among a role's flags stays, unless the new value has that flag too.
 - name: Write the settings
   ansible.builtin.lineinfile:
