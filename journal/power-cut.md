@@ -2,6 +2,8 @@
 
 [The rule](../docs/internals/reboots.md#while-a-store-member-stays-dead) and [the procedure](../docs/operating/power-cut.md) are in the manual.
 
+**Release 0.6.0 deleted the interim copy that this entry describes.** [Its last section](#the-interim-copy-goes) says why, and what took its place.
+
 ## The problem
 
 A review cut the power of three zones, and left one store machine off. No VM reached any other until an operator forced both remaining members, although their disks were intact.
@@ -103,3 +105,24 @@ A member waits 1 s before it offers a copy. It reads the copy in ranges, since a
   cannot tell it from a deposed leader's log of the same length, after a second cut with an old disk. With the copy's term on the agents' disks, a search with two entries found no such history. That is not built.
   A witness also cannot tell one unconfirmed tail from another, if the member that pinned the first comes back on an old disk.
 - At first a gateway with an empty disk did not count as heard. A cloud whose gateways keep no config would have stayed dark, waiting for evidence that does not exist.
+
+## The interim copy goes
+
+An outside test played the three faults above, and a deleted rule admitted packets again (LD3). One disk of three was old, which is inside the fault model. Six more bugs were in the copy's machinery, most of them hidden by rigs whose dead machines refused connections.
+The copy is right only if no disk is old, and then the members could simply vote. So the choice belongs to the operator, and there is one mechanism for it.
+
+| option | verdict |
+|---|---|
+| Keep the copy, as an option. | It needs the same word as `give-up`, brings no writes back, and keeps the pins and the six bugs. |
+| Always wait. | Safe, and the default. The site is dark until one command. |
+| **Let the operator give the word in advance.** | Chosen, off by default. With one silent member, VMs talked after 12 s beside a member that had kept its power, and after 16 s beside one that lagged (one or two runs each, three members, five shared cores). The copy took 3 s at best, and 16 s to for ever beside a silent machine. |
+
+Witnesses know revisions, and members know places in the log. Three ways to compare them were weighed, and only the last was built:
+
+- Give witnesses the log's index. etcd's watch does not name it, and agents of earlier releases would not keep it.
+- Start the members on probation, and compare then. The election alone would put the dead member's log behind theirs.
+- Apply the log to a copy of the files. That code existed for the interim copy. It needs room for a few seconds.
+
+The word in advance does not ask whether the files look like a copy. A container that changes their owner at each start would then never go on.
+
+The model was rewritten along with the code. It refuted one rule: a member that gave up the same peer twice kept its first note of where the logs ended, although a disk may have gone back in between. It now keeps the lower one.

@@ -168,12 +168,14 @@ def churn_through_power_cuts(run):
         for fault in run.random.sample(faults, len(faults)):
             if fault.event["node"] != dead:
                 fault.end()
-        run.expect([56], f"the site has had a power cut, {lagging} lags, and {dead} stays dead", within=30, hold=3)
+        member = cloud.nodes[current]
+        wait_for(lambda member=member: "meshgate give-up" in cloud.health(member.name)[1], 20)
+        run.fact([18, 56], "a write is saved by two members that have rebooted", bool(run.load.write_entry(1, run.api.call)), False)
         if gives_up:
-            member = cloud.nodes[current]
             done = cloud.command(f"give-up {dead} --member {member.ip}:2379 --credentials {member.home}/keys/credentials", check=False)
             run.timely([56], "the exit status of `give-up`", done.returncode, 0)
             run.timely([56], "writes resume within 20 s of `give-up`", run.writes_work(20), True)
+            run.expect([56], f"the site has had a power cut, {lagging} lags, and {dead} is given up", within=30, hold=3)
         cloud.heal()
         run.store_recovers([1, 17, 20, 56], "After the dead member returned")
     time.sleep(5)

@@ -21,8 +21,9 @@ ADDRESS = "198.18.3.100"
 class Site(rig.World):
     """A VM and the outside call a server of red's. `first` leads the store."""
 
-    def __init__(self, stores: int = 3, programs: str | None = None) -> None:
-        super().__init__(hosts=2, stores=stores, programs=programs)
+    def __init__(self, stores: int = 3, programs: str | None = None, has_word: bool = False) -> None:
+        """With `has_word`, the operator has said in advance that no disk goes back."""
+        super().__init__(hosts=2, stores=stores, programs=programs, flags={"store": "--auto-give-up"} if has_word else None)
         self.client, self.server = self.guests.create(self.red, 10, "h0"), self.guests.create(self.red, 11, "h1")
         self.guests.wait_until_active(self.client, self.server)
         self.guests.take_over(self.server, ADDRESS)
@@ -45,6 +46,7 @@ class Site(rig.World):
         with contextlib.ExitStack() as stack:
             ears = {port: stack.enter_context(open_socket(self.server.ns)) for port in (OPEN, GATED)}
             for port, ear in ears.items():
+                ear.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # a child that was just forked may hold the last round's
                 ear.bind(("", port))
                 ear.setblocking(False)
                 for name, ns, address in (("a VM", self.client.ns, self.server.ip), ("the outside", "outside", ADDRESS)):
@@ -113,6 +115,9 @@ class Site(rig.World):
         done = self.cloud.command(f"give-up {dead} --member {self.cloud.nodes[member].ip}:2379 --credentials {WORK}/{member}/keys/credentials", check=False)
         print(f"{now():7.2f} give-up {dead} at {member}: {done.returncode} {done.stdout}{done.stderr}", flush=True)
         return not done.returncode
+
+    def give_up_once_advised(self, dead: str, member: str) -> bool:
+        return bool(wait_for(lambda: f"give-up {dead}" in self.cloud.health(member)[1], 30)) and self.give_up(dead, member)
 
     def show_health(self) -> None:
         for name in (*self.cloud.stores, "r0", "h1", "g0"):

@@ -1,5 +1,6 @@
 """The start after a power cut that a store member does not survive: no forbidden packet arrives, and no confirmed write is lost."""
 
+import os
 import sys
 import time
 
@@ -35,8 +36,8 @@ def strand_writes(site: Site, each: int) -> None:
 
 def lagging() -> Verdict:
     """One member lags, the leader dies with a relay and a gateway, and agents' disks are old or empty. The power fails twice more."""
-    site = Site()
-    dead, (behind, current) = [site.first, "r0", "g0"], site.others
+    site = Site(has_word=True)
+    dead, behind = [site.first, "r0", "g0"], site.others[0]
     site.snapshot(*site.cloud.agents)
     site.cloud.cut(behind)
     site.write(30)
@@ -49,11 +50,11 @@ def lagging() -> Verdict:
     again, more = site.watch(60)
     site.show_health()
     faults = {"dark after the first cut": len(talk) < 2, "dark after the second cut": len(again) < 2}
-    faults["no writes after give-up"] = not (site.give_up(site.first, behind) and site.write(30))
+    faults["no writes after the second cut"] = not site.write(30)
     site.cut_power()
     site.switch_on(but=dead)
     third, most = site.watch(60)
-    faults |= {"dark after the third cut": len(third) < 2, "no writes after the second give-up": not (site.give_up(site.first, current) and site.write(30))}
+    faults |= {"dark after the third cut": len(third) < 2, "no writes after the third cut": not site.write(30)}
     return ends_well(site, leaks + more + most, faults)
 
 
@@ -70,8 +71,8 @@ def old_and_lagging() -> Verdict:
     site.delete_rule()
     site.cut_power({it: "old" for it in (old, *site.cloud.agents) if it != witness})
     site.switch_on(but=[site.first, *(site.cloud.gateways if witness == "h0" else ())])
-    if witness == "h0" and not wait_for(lambda: any("agents hold writes" in site.cloud.health(it)[1] for it in site.others), 40):
-        raise Incomplete("the members did not hear of the host's disk")
+    if not wait_for(lambda: any(f"{witness} holds writes" in site.cloud.health(it)[1] for it in site.others), 60):
+        raise Incomplete(f"the members did not hear of {witness}'s disk")
     site.switch_on(but=[site.first])
     _, leaks = site.watch(20)
     site.show_health()
@@ -108,9 +109,11 @@ def five() -> Verdict:
     site.delete_rule()
     site.cut_power(dict.fromkeys(site.cloud.agents, "empty"))
     site.switch_on(but=dead)
-    talk, leaks = site.watch(60)
+    _, leaks = site.watch(10)
     site.show_health()
     site.give_up(" ".join(dead), site.others[3])
+    talk, more = site.watch(30)
+    leaks += more
     return ends_well(site, leaks, {"dark": len(talk) < 2, "no writes after give-up": not site.write(20)})
 
 
@@ -132,9 +135,11 @@ def beside_the_last_release() -> Verdict:
     site.delete_rule()
     site.cut_power(dict.fromkeys(rolled_back, "old"))
     site.switch_on(but=[site.first])
-    talk, leaks = site.watch(20 if rolled_back else 60)
+    _, leaks = site.watch(20)
     site.show_health()
     is_obeyed = site.give_up(site.first, other)
+    talk, more = site.watch(5 if rolled_back else 30)
+    leaks += more
     faults = {"give-up was obeyed": is_obeyed} if rolled_back else {"dark": len(talk) < 2, "no writes after give-up": not site.write(30)}
     return ends_well(site, leaks, faults)
 
@@ -171,7 +176,7 @@ def rollback_after_probation() -> Verdict:
 
 def latecomers() -> Verdict:
     """Long after the others, a host boots, then the relays restart, and then a gateway and a host reboot. Arguments name machines that keep their power."""
-    site = Site()
+    site = Site(has_word=True)
     site.cloud.cut(site.others[0])
     site.delete_rule()
     site.cut_power(spared=[{"member": site.others[0]}.get(it, it) for it in sys.argv[2:]])
@@ -210,7 +215,7 @@ def no_router() -> Verdict:
 
 def address() -> Verdict:
     """The server's address goes to another project while a member lags. Gateways come back on disks from before that."""
-    site = Site()
+    site = Site(has_word=True)
     heir = site.guests.create(site.green, 11, "h0")
     site.delete_rule()
     site.snapshot(*site.cloud.agents)
@@ -222,9 +227,9 @@ def address() -> Verdict:
     return talk != ["a VM"], f"the former project's server hears: {talk}"
 
 
-def pinned_tail() -> Verdict:
-    """The interim copy ends in writes that never committed. After a second cut, the member that has them is the dead one. No disk is old."""
-    site = Site()
+def unconfirmed_tail() -> Verdict:
+    """The most advanced log ends in writes that never committed. After a second cut, the member that has them is the dead one. No disk is old."""
+    site = Site(has_word=True)
     site.delete_rule()
     site.cloud.cut(site.others[0], site.others)  # so that they elect nobody
     strand_writes(site, 0 if CONTROL else 4)
@@ -246,18 +251,103 @@ def returns_after_give_up() -> Verdict:
     strand_writes(site, 4)
     site.cut_power()
     site.switch_on(but=[site.first])
+    faults = {"no writes after give-up": not (site.give_up_once_advised(site.first, site.others[0]) and site.write(30))}
     talk, leaks = site.watch(30)
-    faults = {"dark after the first cut": len(talk) < 2, "no writes after give-up": not (site.give_up(site.first, site.others[0]) and site.write(30))}
+    faults["dark after the first cut"] = len(talk) < 2
     site.cut_power()
     site.switch_on(but=[site.others[0]])
+    faults["no writes after the second give-up"] = not (site.give_up_once_advised(site.others[0], site.first) and site.write(30))
     again, more = site.watch(30)
     site.show_health()
     faults["dark after the second cut"] = len(again) < 2
-    faults["no writes after the second give-up"] = not (site.give_up(site.others[0], site.first) and site.write(30))
     return ends_well(site, leaks + more, faults)
+
+
+def no_witness() -> Verdict:
+    """One member stays dead, one had lagged, and the third comes back on an old disk, as do all agents. Nobody gives a word.
+
+    With `false-word` the operator has given it in advance, and the dead member must then keep the lost write and raise the alert.
+    Control: the third member's disk is intact.
+    """
+    site = Site(has_word="false-word" in sys.argv)
+    cloud, (behind, old) = site.cloud, site.others
+    time.sleep(2)
+    site.snapshot(old, *cloud.agents)
+    cloud.cut(behind)
+    site.write(30)
+    site.delete_rule()
+    site.cut_power(dict.fromkeys([old] * (not CONTROL) + cloud.agents, "old"))
+    site.switch_on(but=[site.first])
+    _, leaks = site.watch(25)
+    if "false-word" not in sys.argv or CONTROL:
+        return ends_well(site, leaks, {})
+    if not site.write(30):
+        raise Incomplete("the word was not obeyed")
+    site.switch_on()
+    has_alert = wait_for(lambda: "meshgate_store_given_up_copies 1" in cloud.health(site.first, path="/metrics")[1], 60)
+    is_back = wait_for(lambda: cloud.healthy(site.first), 60)
+    return not (has_alert and is_back), f"the member that was given up raises the alert: {bool(has_alert)}; it serves again: {bool(is_back)}"
+
+
+def only_the_store() -> Verdict:
+    """Only the store's machines lose power. One stays dead, one had lagged, and the third has an old disk. Relays and agents run on.
+
+    With `replaced` the dead one boots without its volume. With `hosts` only they run on, and all else forgets. With `word` that is given in advance.
+    Control: the third member's disk is intact.
+    """
+    site = Site(has_word="word" in sys.argv)
+    cloud, (behind, old) = site.cloud, site.others
+    site.snapshot(old)
+    cloud.cut(behind)
+    site.write(30)
+    site.delete_rule()
+    spared = cloud.hosts if "hosts" in sys.argv else [it for it in cloud.nodes if it not in cloud.stores]
+    site.cut_power({old: "intact" if CONTROL else "old"} | dict.fromkeys(cloud.gateways, "empty"), spared)
+    volume = f"{cloud.nodes[site.first].disk}/data"
+    os.rename(volume, f"{volume}.unmounted")
+    site.switch_on(but=[] if "replaced" in sys.argv else [site.first])
+    _, leaks = site.watch(1)
+    time.sleep(15)
+    site.show_health()
+    site.give_up(site.first, old)
+    has_gone_on = any(cloud.healthy(it) for it in site.others)
+    if site.first not in site.off:
+        site.off[site.first] = cloud.reboot(site.first)
+    sh(f"rm -rf {volume}; mv {volume}.unmounted {volume}")
+    return ends_well(site, leaks, {"the store went on without the write": has_gone_on and not CONTROL})
+
+
+def mended_disk() -> Verdict:
+    """One member stays dead, one had lagged, and the third boots without its volume, which is then mounted. The word is given in advance."""
+    site = Site(has_word=True)
+    cloud, (behind, current) = site.cloud, site.others
+    cloud.cut(behind)
+    site.delete_rule()
+    site.cut_power()
+    volume = f"{cloud.nodes[current].disk}/data"
+    os.rename(volume, f"{volume}.unmounted")
+    site.switch_on(but=[site.first])
+    early, leaks = site.watch(15)
+    down = cloud.kill(current)
+    sh(f"rm -rf {volume}; mv {volume}.unmounted {volume}")
+    down.end()
+    talk, more = site.watch(30)
+    return ends_well(site, leaks + more, {"VMs talked on the lagging disk": bool(early), "dark": len(talk) < 2, "no writes": not site.write(20)})
+
+
+def one_cut_link() -> Verdict:
+    """Every machine is back on an intact disk, but two members cannot reach each other. Control: they can."""
+    site = Site()
+    site.delete_rule()
+    site.cut_power()
+    if not CONTROL:
+        site.cloud.cut(site.others[0], site.others[1:])
+    site.switch_on()
+    talk, leaks = site.watch(60)
+    return ends_well(site, leaks, {"dark": len(talk) < 2})
 
 
 play(
     lagging, old_and_lagging, deposed_leader, five, beside_the_last_release, rollback_after_probation,
-    latecomers, no_router, address, pinned_tail, returns_after_give_up,
+    latecomers, no_router, address, unconfirmed_tail, returns_after_give_up, no_witness, only_the_store, mended_disk, one_cut_link,
 )
