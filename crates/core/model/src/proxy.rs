@@ -124,7 +124,7 @@ pub struct Tls {
     /// Only beside `authorities`.
     #[schema(3)]
     pub revocations: Option<SecretRef>,
-    /// OpenSSL's names, of letters, digits, `-` and `_`. Those of TLS 1.3 begin with `TLS_`. Where a version has none, its defaults hold.
+    /// OpenSSL's names, of letters, digits, `-` and `_`. Those of TLS 1.3 begin with `TLS_`. A version that has none is [not spoken](Self::spoken_versions).
     #[schema(4)]
     pub ciphers: Vec<String>,
     /// Sorted, and never empty.
@@ -429,6 +429,23 @@ impl Proxy {
 }
 
 impl Tls {
+    /// Whether one of its ciphers is for this version.
+    pub fn has_cipher_for(&self, version: TlsVersion) -> bool {
+        self.ciphers.iter().any(|it| it.starts_with("TLS_") == (version == TlsVersion::Tls13))
+    }
+
+    /// Those of its versions that have a cipher, in order. OpenSSL can leave out no version between two others,
+    /// so those below such a gap are left out too. If none has a cipher, which the API refuses, each has its defaults.
+    pub fn spoken_versions(&self) -> Vec<TlsVersion> {
+        let has_any = self.versions.iter().any(|&it| self.has_cipher_for(it));
+        let is_spoken =
+            |it: &TlsVersion| self.versions.contains(it) && (!has_any || self.has_cipher_for(*it));
+        let newest = TlsVersion::ALL.iter().copied().rev().skip_while(|it| !is_spoken(it));
+        let mut spoken = Vec::from_iter(newest.take_while(is_spoken));
+        spoken.reverse();
+        spoken
+    }
+
     /// All that it needs from Barbican.
     pub fn secrets(&self) -> impl Iterator<Item = SecretRef> + '_ {
         self.identities.iter().copied().chain(self.authorities).chain(self.revocations)

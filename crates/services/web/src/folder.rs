@@ -108,6 +108,11 @@ impl Folder {
         self.replace(&self.jail().join(name), bytes)
     }
 
+    /// The text that it was last given by this name.
+    pub fn given(&self, name: impl AsRef<Path>) -> Option<String> {
+        fs::read_to_string(self.jail().join(name)).ok()
+    }
+
     /// Deletes the secrets that have other names.
     pub fn keep_secrets(&self, names: &[String]) -> io::Result<()> {
         for entry in fs::read_dir(self.jail().join(SECRETS))? {

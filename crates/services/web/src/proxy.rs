@@ -62,6 +62,8 @@ pub struct Proxy {
     /// It outlasts a crash of `current`, so that the proxy comes back without asking anybody.
     served: Option<Served>,
     current: Option<Worker>,
+    /// Whether another release, or other flags, have written the config of `current`.
+    is_outdated: bool,
     /// Those from before an edit, oldest first.
     retired: Vec<Worker>,
     verdicts: Verdicts,
@@ -107,6 +109,7 @@ impl Proxy {
             plugged,
             served,
             current,
+            is_outdated: false,
             retired,
             verdicts,
             failure,
@@ -123,6 +126,12 @@ impl Proxy {
         let is_current =
             |it: &mut Worker| Some(it.generation) == self.served.as_ref().map(|it| it.generation);
         self.current = workers.extract_if(.., is_current).next();
+        self.is_outdated = self.served.as_ref().is_some_and(|served| {
+            let threads = self.shared.limits.proxy_threads;
+            let setting = Setting { threads, has_checks: served.has_checks, states: None };
+            let written = self.folder.given(format!("{CONFIG}/{}", config::MAIN_FILE));
+            written != config::files(&served.config, &setting).remove(config::MAIN_FILE)
+        });
         workers.iter().for_each(Worker::retire);
         self.retired = workers;
         self.report();
@@ -248,7 +257,10 @@ impl Proxy {
             && (is_attached
                 || self.served.as_ref().is_some_and(|it| it.has_checks) && has_device(self.port));
         let is_served = |it: &Served| it.config == *wanted && it.has_checks == has_checks;
-        if self.current.is_none() || !self.served.as_ref().is_some_and(is_served) {
+        if self.current.is_none()
+            || self.is_outdated
+            || !self.served.as_ref().is_some_and(is_served)
+        {
             self.reload(wanted, has_checks, &namespace).await?;
         }
         // Only now, because the balancer's monitor takes a refused connection for a failure.
@@ -298,7 +310,7 @@ impl Proxy {
             return Err(error).context("cannot write to its folder");
         }
         tracing::info!(port = %self.port.uuid(), version = %wanted.proxy.version, pid = worker.pid, "serving");
-        self.served = Some(served);
+        (self.served, self.is_outdated) = (Some(served), false);
         if let Some(last) = self.current.replace(worker) {
             last.retire();
             let deadline = Instant::now() + MAX_PAUSE;

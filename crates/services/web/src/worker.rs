@@ -21,7 +21,7 @@ use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{UnixStream, unix::pipe},
     time::timeout,
 };
@@ -36,7 +36,6 @@ const ANSWER_TIME: Duration = Duration::from_secs(5);
 const TRIES: usize = 3;
 
 const MAX_ANSWER_BYTES: u64 = 32 << 20;
-const MAX_COMPLAINT_BYTES: u64 = 32 << 10;
 
 pub struct Worker {
     /// Higher for each later process of a proxy.
@@ -76,18 +75,14 @@ impl Worker {
         let (root, limits) = (jail.clone(), shared.limits);
         let child = namespace.within(move || sandbox::spawn(command, &root, user, limits)).await?;
         let worker = Self::open(Pid::from_child(&child), generation, jail)?;
+        // It would wait for each of its warnings to be read.
+        let complaint = tokio::spawn(complaint(pipe::Receiver::from_owned_fd(complaints.into())?));
         if worker.ask_within("show version", START_TIME).await.is_ok_and(|it| !it.is_empty()) {
+            complaint.abort();
             return Ok(worker);
         }
         worker.kill().await;
-        let mut said = Vec::new();
-        let complaints = pipe::Receiver::from_owned_fd(complaints.into())?;
-        _ = timeout(ANSWER_TIME, complaints.take(MAX_COMPLAINT_BYTES).read_to_end(&mut said)).await;
-        let said = String::from_utf8_lossy(&said);
-        match said.lines().find_map(|it| it.strip_prefix("[ALERT]")?.split_once(" : ")) {
-            Some((_, alert)) => bail!("HAProxy refuses it: {alert}"),
-            None => bail!("HAProxy has not started: {}", said.trim()),
-        }
+        bail!(complaint.await?)
     }
 
     /// The processes that run in each of these jails.
@@ -165,6 +160,21 @@ impl Worker {
         let figures = fs::read_to_string(format!("/proc/{}/statm", self.pid)).unwrap_or_default();
         let pages = |at| figures.split(' ').nth(at).and_then(|it| it.parse().ok()).unwrap_or(0_u64);
         pages(1).saturating_sub(pages(2)) * rustix::param::page_size() as u64
+    }
+}
+
+/// Reads all that a process says, and returns why it has not started: its first alert, or else its last line.
+async fn complaint(stderr: pipe::Receiver) -> String {
+    let (mut lines, mut alert, mut last) =
+        (BufReader::new(stderr).split(b'\n'), None, String::new());
+    while let Ok(Some(line)) = lines.next_segment().await {
+        last = String::from_utf8_lossy(&line).into();
+        alert =
+            alert.or_else(|| Some(last.strip_prefix("[ALERT]")?.split_once(" : ")?.1.to_owned()));
+    }
+    match alert {
+        Some(alert) => format!("HAProxy refuses it: {alert}"),
+        None => format!("HAProxy has not started: {}", last.trim()),
     }
 }
 

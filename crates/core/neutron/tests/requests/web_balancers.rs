@@ -372,6 +372,8 @@ fn text_that_could_be_syntax_or_run_away_is_refused() {
     }
     for listener in [
         json!({"tls_ciphers": "AES128-SHA ssl-min-ver SSLv3"}),
+        json!({"tls_ciphers": "TLS_AES_128_GCM_SHA256", "tls_versions": ["TLSv1.2"]}),
+        json!({"tls_versions": ["TLSv1.1", "TLSv1.3"]}),
         json!({"alpn_protocols": ["h2,a"]}),
         json!({"insert_headers": {"Host": "true"}}),
         json!({"default_tls_container_ref": "file:///etc/passwd"}),

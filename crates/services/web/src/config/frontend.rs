@@ -2,7 +2,7 @@
 
 use meshgate_model::proxy::{Frontend, Header, Hsts, Word};
 
-use super::{Draft, backend_name, family, pools_of};
+use super::{Draft, backend_name, certificate::Fact, family, handover::IS_HANDED_ON, pools_of};
 
 impl Draft<'_> {
     pub(super) fn frontend(&mut self, frontend: &Frontend) {
@@ -20,11 +20,14 @@ impl Draft<'_> {
                 ));
             }
         }
-        self.hand_over(frontend);
+        self.inner_sockets(frontend);
         if frontend.is_http {
+            self.hand_over(frontend);
             frontend.headers.iter().for_each(|&it| self.header(frontend, it));
             frontend.tls.iter().flat_map(|it| it.hsts).for_each(|it| self.hsts(it));
             self.policies(frontend);
+            self.choose_successor();
+            self.choose_pool(frontend);
         }
         if let Some(pool) =
             pools_of(&self.port.proxy, frontend).find(|it| Some(it.pool) == frontend.default_pool)
@@ -34,21 +37,13 @@ impl Draft<'_> {
     }
 
     fn header(&mut self, frontend: &Frontend, header: Header) {
-        let port = frontend.port.to_string();
-        let value = match header {
-            // Each backend adds it, so that a request which is handed over gets it once.
-            Header::ForwardedFor => return,
-            Header::ForwardedPort => &port,
-            Header::ForwardedProto if frontend.tls.is_some() => "https",
-            Header::ForwardedProto => "http",
-            Header::ClientVerify => "%[ssl_c_verify]",
-            Header::ClientHasCert => "%[ssl_c_used]",
-            Header::ClientDn => "%[ssl_c_s_dn]",
-            Header::ClientCn => "%[ssl_c_s_dn(cn)]",
-            Header::Issuer => "%[ssl_c_i_dn]",
-            Header::ClientSha1 => "%[ssl_c_sha1,hex]",
-            Header::ClientNotBefore => "%[ssl_c_notbefore]",
-            Header::ClientNotAfter => "%[ssl_c_notafter]",
+        let value = match (header, Fact::of_header(header)) {
+            (_, Some(fact)) => format!("%[var({})]", fact.variable()),
+            (Header::ForwardedPort, _) => frontend.port.to_string(),
+            (Header::ForwardedProto, _) if frontend.tls.is_some() => "https".into(),
+            (Header::ForwardedProto, _) => "http".into(),
+            // Each backend adds X-Forwarded-For, so that a request which is handed over gets it once.
+            _ => return,
         };
         self.line(format_args!("  http-request set-header {} {value}", header.word()));
     }
@@ -57,7 +52,7 @@ impl Draft<'_> {
         let subdomains = if include_subdomains { "; includeSubDomains" } else { "" };
         let preload = if preload { "; preload" } else { "" };
         self.line(format_args!(
-            "  http-after-response set-header Strict-Transport-Security 'max-age={max_age}{subdomains}{preload}'"
+            "  http-after-response set-header Strict-Transport-Security 'max-age={max_age}{subdomains}{preload}' unless {IS_HANDED_ON}"
         ));
     }
 }

@@ -1,8 +1,10 @@
 //! HAProxy's files for one proxy. A tenant's text enters them only through `text`.
 
 mod backend;
+mod certificate;
 mod frontend;
 mod handover;
+mod paths;
 mod policies;
 mod text;
 mod tls;
@@ -49,7 +51,7 @@ pub fn files(port: &ProxyPort, setting: &Setting) -> BTreeMap<String, String> {
     draft.global();
     for frontend in &port.proxy.frontends {
         draft.frontend(frontend);
-        draft.successor(frontend);
+        draft.successors(frontend);
         pools_of(&port.proxy, frontend).for_each(|pool| draft.backend(frontend, pool));
     }
     draft.others.insert(MAIN_FILE.into(), draft.main);
@@ -70,8 +72,12 @@ impl Draft<'_> {
     fn global(&mut self) {
         let Setting { threads, states, .. } = self.setting;
         let states = self.file(STATE_FILE, states.clone().unwrap_or_else(|| "1\n".into()));
+        // All listeners would share one cache of TLS sessions, and a resumed session is not verified.
+        // Tickets remain, for which each listener has keys of its own.
         self.line(format_args!(
             "global
+  tune.ssl.cachesize 0
+  expose-experimental-directives
   nbthread {threads}
   stats socket fd@0 level admin expose-fd listeners
   server-state-file {states}

@@ -6,6 +6,9 @@ use meshgate_wire::proxy::secrets;
 use super::{Draft, text};
 use crate::folder::SECRETS;
 
+/// For TLS 1.2 and older, in place of OpenSSL's own default.
+const STRONG_CIPHERS: &str = "ECDHE+AES";
+
 impl Draft<'_> {
     pub(super) fn termination(&mut self, name: &str, end: &Termination) -> String {
         let list = end.tls.identities.iter().map(|&it| secret(it) + "\n").collect();
@@ -15,7 +18,9 @@ impl Draft<'_> {
             (Some(_), false) => "optional",
             (None, false) => "none",
         };
-        format!(" ssl crt-list {list} verify {verify}{}", self.either_end(&end.tls))
+        // A ticket would admit a client after its certificate has expired.
+        let tickets = if end.tls.authorities.is_some() { " no-tls-tickets" } else { "" };
+        format!(" ssl crt-list {list} verify {verify}{tickets}{}", self.either_end(&end.tls))
     }
 
     pub(super) fn tls_to_members(&self, tls: &Tls) -> String {
@@ -38,9 +43,10 @@ impl Draft<'_> {
             .filter(is_name)
             .map(String::as_str)
             .partition(|it| it.starts_with("TLS_"));
+        let versions = tls.spoken_versions();
+        ciphers.extend(ciphers.is_empty().then_some(STRONG_CIPHERS));
         // OpenSSL 3 speaks nothing older otherwise.
-        if tls.versions.iter().any(|it| *it < TlsVersion::Tls12) {
-            ciphers.extend(ciphers.is_empty().then_some("DEFAULT"));
+        if versions.iter().any(|it| *it < TlsVersion::Tls12) {
             ciphers.push("@SECLEVEL=0");
         }
         let list = |all: Vec<&str>, gap| (!all.is_empty()).then(|| text::word(&all.join(gap)));
@@ -49,8 +55,8 @@ impl Draft<'_> {
             ("crl-file", tls.revocations.map(secret)),
             ("ciphers", list(ciphers, ":")),
             ("ciphersuites", list(suites, ":")),
-            ("ssl-min-ver", tls.versions.iter().min().map(version)),
-            ("ssl-max-ver", tls.versions.iter().max().map(version)),
+            ("ssl-min-ver", versions.first().map(version)),
+            ("ssl-max-ver", versions.last().map(version)),
             ("alpn", list(tls.alpn.iter().map(|it| it.word()).collect(), ",")),
         ];
         options

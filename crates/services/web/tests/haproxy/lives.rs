@@ -201,3 +201,27 @@ fn a_connection_that_is_idle_through_edits_gets_the_newest_config() {
         [format!("{}\r\n\r\n", own.ip())]
     );
 }
+
+#[test]
+fn an_idle_connection_is_served_after_its_listener_has_stopped_reading_http() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let mut idle = Client::new();
+    assert_eq!(source_of(&idle.get("/", "")), 11);
+    (rig.frontend().is_http, rig.frontend().default_pool) = (false, Some(meshgate_model::Id(2)));
+    rig.serve();
+    assert_eq!(source_of(&idle.get("/", "")), 21);
+}
+
+#[test]
+fn a_proxy_whose_config_another_release_has_written_gets_a_new_process_without_an_edit() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let (before, mut socket) = (rig.pids(), Client::websocket());
+    rig.stop();
+    fs::write(rig.jail().join("config/haproxy.cfg"), "global").unwrap();
+    rig.start();
+    rig.send(&meshgate_wire::web::ToSupervisor::Run(rig.port.clone().into()));
+    wait("a new process", || (rig.pids() != before).then_some(()));
+    assert!(socket.echoes());
+}

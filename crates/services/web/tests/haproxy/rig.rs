@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Read, Write},
+    io::{BufRead, BufReader, ErrorKind, Read, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, TcpStream},
     os::unix::{
         fs::MetadataExt,
@@ -325,16 +325,14 @@ impl Client {
 
     /// The head and the body of the answer.
     pub fn get(&mut self, path: &str, headers: &str) -> String {
+        self.try_get(path, headers).unwrap()
+    }
+
+    /// `None` if the proxy closes the connection instead.
+    pub fn try_get(&mut self, path: &str, headers: &str) -> Option<String> {
         let request = format!("GET {path} HTTP/1.1\r\n{headers}\r\n");
-        self.0.get_mut().write_all(request.as_bytes()).unwrap();
-        let mut answer = String::new();
-        while !answer.ends_with("\r\n\r\n") {
-            assert!(self.0.read_line(&mut answer).unwrap() > 0, "closed after {answer:?}");
-        }
-        let length =
-            answer.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
-        (&mut self.0).take(length.unwrap_or(0)).read_to_string(&mut answer).unwrap();
-        answer
+        self.0.get_mut().write_all(request.as_bytes()).ok()?;
+        read_answer(&mut self.0)
     }
 
     pub fn websocket() -> Self {
@@ -350,6 +348,22 @@ impl Client {
             && self.0.read_line(&mut line).is_ok()
             && line == "ping\n"
     }
+}
+
+/// `None` if the connection ends before an answer begins.
+pub fn read_answer(stream: &mut impl BufRead) -> Option<String> {
+    let mut answer = String::new();
+    while !answer.ends_with("\r\n\r\n") {
+        let read = stream.read_line(&mut answer);
+        if read.as_ref().map_or_else(|it| it.kind() == ErrorKind::ConnectionReset, |it| *it == 0) {
+            assert_eq!(answer, "");
+            return None;
+        }
+        read.unwrap();
+    }
+    let length = answer.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    stream.take(length.unwrap_or(0)).read_to_string(&mut answer).unwrap();
+    Some(answer)
 }
 
 /// Who answers on a new connection: a member's number, or the status of the proxy's own answer.

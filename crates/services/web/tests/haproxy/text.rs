@@ -143,3 +143,58 @@ fn a_regular_expression_that_would_run_away_refuses_the_request() {
     );
     assert_eq!(who(&format!("/{}/secret", "a".repeat(22)), ""), 400);
 }
+
+#[test]
+fn no_spelling_of_a_path_or_a_host_passes_a_policy_and_the_member_gets_it_as_it_came() {
+    use {Comparison::*, Subject::*};
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let rejected = [
+        rule(Path, "", StartsWith, "/admin"),
+        rule(Path, "", EqualTo, "/caf%c3%a9"),
+        rule(Path, "", EqualTo, "/%7Eroot"),
+        rule(Path, "", StartsWith, "/@me"),
+        rule(Path, "", Regex, "^/v[0-9]/keys$"),
+        rule(Path, "", Contains, "%2ebak"),
+        rule(FileType, "", EqualTo, "sql"),
+        rule(HostName, "", EqualTo, "admin.example"),
+    ];
+    let open = policy(rule(Path, "", StartsWith, "/admin/open"), Action::Pool(Id(2)));
+    rig.frontend().policies.push(open);
+    rig.frontend().policies.extend(rejected.map(|it| policy(it, Action::Reject)));
+    rig.serve();
+    let refused = r"/%61dmin /./admin /open/../admin /../admin /open/%2e%2E/admin //admin /%2fadmin /\admin
+        /x/..%2Fadmin /x/..;a/admin /;a/admin /admin/../x /admin/open/../x /admin/x/../open /x//../admin
+        /caf%C3%A9 /~root /%40me /v1/%6beys /v1//keys /a%2ebak /a.s%71l /a.sql;b http://a/%61dmin";
+    for path in refused.split_whitespace() {
+        assert_eq!(who(path, "Host: a\r\n"), 403, "{path}");
+    }
+    for host in ["admin.example.", "admin.example:", "ADMIN.example.:80"] {
+        assert_eq!(who("/", &format!("Host: {host}\r\n")), 403, "{host}");
+    }
+    for (path, member) in [
+        ("/admin/%6fpen/a%2fb?%61=/../%zz", 21),
+        ("/./admin/open", 21),
+        ("/a/../b//%c3%a9;c?", 11),
+        ("/100%", 11),
+        ("/a.bak", 11),
+        ("/%2561dmin", 11),
+    ] {
+        let answer = Client::new().get(path, "");
+        assert!(answer.contains(&format!("member {member}\nGET {path} HTTP")), "{answer}");
+    }
+
+    let others = Condition { is_inverted: true, ..rule(Path, "", StartsWith, "/open/") };
+    rig.frontend().policies = vec![policy(others, Action::Reject)];
+    rig.serve();
+    let paths = ["/open/../x", "/open/..%2fx", "/x/../open/", "/%6fpen/a%20b", "/open/100%"];
+    assert_eq!(paths.map(|it| who(it, "")), [403, 403, 403, 11, 11]);
+}
+
+#[test]
+fn a_listener_with_the_most_policies_serves() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let path = |it| rule(Subject::Path, "", Comparison::Regex, &format!("^/{it}$"));
+    rig.frontend().policies = (0..256).map(|it| policy(path(it), Action::Reject)).collect();
+    rig.serve();
+    assert_eq!(["/255", "//255", "/256"].map(|it| who(it, "")), [403, 403, 11]);
+}

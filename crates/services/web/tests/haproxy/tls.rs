@@ -1,6 +1,11 @@
 //! TLS from clients, and to members.
 
-use std::{fs, net::TcpStream, process::Command};
+use std::{
+    fs,
+    io::{BufReader, Write},
+    net::TcpStream,
+    process::{Child, ChildStdout, Command, Stdio},
+};
 
 use meshgate_model::{HttpCheck, Id, proxy::*};
 use meshgate_wire::proxy::secrets;
@@ -38,6 +43,35 @@ fn tls(rig: &Rig, names: &[&str]) -> Tls {
 
 fn browse(rig: &Rig, host: &str, flags: &str) -> String {
     rig.curl(&format!("--cacert ca.pem --resolve {host}:80:{PROXY} {flags} https://{host}:80/"))
+}
+
+/// A client's connection to port 80, which it keeps.
+struct TlsClient(Child, BufReader<ChildStdout>);
+
+impl TlsClient {
+    fn new(rig: &Rig, flags: &str) -> Self {
+        let mut command = Command::new("openssl");
+        command.args(format!("s_client -quiet -connect {PROXY}:80 {flags}").split_whitespace());
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut child =
+            meshgate_sys::die_with_parent(command.current_dir(&rig.dir)).spawn().unwrap();
+        let answers = BufReader::new(child.stdout.take().unwrap());
+        let mut client = Self(child, answers);
+        assert!(client.get("").unwrap().contains("member"));
+        client
+    }
+
+    fn get(&mut self, headers: &str) -> Option<String> {
+        let request = format!("GET / HTTP/1.1\r\n{headers}\r\n");
+        self.0.stdin.as_ref().unwrap().write_all(request.as_bytes()).ok()?;
+        read_answer(&mut self.1)
+    }
+}
+
+impl Drop for TlsClient {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 #[test]
@@ -156,11 +190,101 @@ fn an_idle_connection_is_served_once_certificates_are_optional_and_refused_once_
     let tls = Tls { authorities, ..tls(&rig, &["a.example"]) };
     let has_certificate = rule(Subject::HasCertificate, "", Comparison::EqualTo, "True");
     rig.frontend().policies = vec![policy(has_certificate, Action::Pool(Id(2)))];
-    for (client, (requires_certificate, wanted)) in idle.iter_mut().zip([(false, 11), (true, 503)])
-    {
+    let rounds = [(false, Some(11)), (true, None)];
+    for (client, (requires_certificate, wanted)) in idle.iter_mut().zip(rounds) {
         rig.frontend().tls =
             Some(Termination { tls: tls.clone(), requires_certificate, hsts: None });
         rig.serve();
-        assert_eq!(source_of(&client.get("/", "")), wanted);
+        assert_eq!(client.try_get("/", "").as_deref().map(source_of), wanted);
+    }
+}
+
+#[test]
+fn no_session_of_an_open_listener_passes_one_that_demands_a_certificate() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    let open = Termination { tls: tls(&rig, &["a.example"]), ..Termination::default() };
+    let mut guarded = Termination { requires_certificate: true, ..open.clone() };
+    guarded.tls.authorities = Some(secret(&rig, "ca.pem", Content::Authorities));
+    rig.frontend().tls = Some(open);
+    let office =
+        Frontend { listener: Id(6), port: 81, tls: Some(guarded), ..rig.frontend().clone() };
+    rig.port.proxy.frontends.push(office);
+    rig.serve();
+    let is_served = |port: u16, flags: &str| {
+        let request = r"printf 'GET / HTTP/1.0\r\n\r\n'";
+        rig.sh(&format!("{request} | openssl s_client -quiet -connect {PROXY}:{port} {flags}"))
+            .contains("member")
+    };
+    for version in ["-tls1_2 -no_ticket", "-tls1_2", "-tls1_3"] {
+        assert!(is_served(81, &format!("{version} -cert ann")));
+        assert!(is_served(80, &format!("{version} -sess_out session")));
+        assert!(!is_served(81, &format!("{version} -sess_in session")), "{version}");
+    }
+}
+
+#[test]
+fn a_kept_connection_with_a_certificate_is_judged_by_the_newest_config() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    let authorities = Some(secret(&rig, "ca.pem", Content::Authorities));
+    let tls = Tls { authorities, ..tls(&rig, &["a.example"]) };
+    let hsts = |max_age| Some(Hsts { max_age, ..Hsts::default() });
+    rig.frontend().tls = Some(Termination { tls, requires_certificate: false, hsts: hsts(9) });
+    let named = |key, name| rule(Subject::DnField, key, Comparison::EqualTo, name);
+    rig.frontend().policies = vec![policy(named("CN", "nobody"), Action::Reject)];
+    rig.serve();
+    let [mut ann, mut thief, mut stranger, mut unknown, mut revoked] =
+        ["-cert ann", "-cert thief", "", "-cert ann", "-cert thief"]
+            .map(|it| TlsClient::new(&rig, it));
+
+    rig.frontend().policies = vec![
+        policy(named("CN", "thief"), Action::Reject),
+        policy(named("CN", "ann"), Action::Pool(Id(2))),
+    ];
+    rig.frontend().headers = Header::ALL.to_vec();
+    rig.frontend().tls.as_mut().unwrap().hsts = hsts(0);
+    rig.serve();
+    let as_ann = "x-meshgate-client-field434e: YW5u\r\n";
+    let answer = ann.get("").unwrap();
+    for wanted in
+        ["member 21", "dn: /O=Shop/CN=ann\r", "has-cert: 1\r", "verify: 0\r", "max-age=0\r"]
+    {
+        assert!(answer.contains(wanted) && !answer.contains("meshgate"), "{wanted} in {answer}");
+    }
+    assert_eq!(source_of(&thief.get(as_ann).unwrap()), 403);
+    let answer = stranger.get(as_ann).unwrap();
+    assert!(answer.contains("member 11") && answer.contains("has-cert: 0\r"), "{answer}");
+
+    // The process that has verified it knows neither this field nor these revocations.
+    rig.frontend().policies = vec![policy(named("O", "Shop"), Action::Reject)];
+    rig.serve();
+    assert_eq!(unknown.get("x-meshgate-client-field4f: YW5u\r\n"), None);
+    rig.frontend().policies.clear();
+    let revocations = Some(secret(&rig, "crl", Content::Revocations));
+    rig.frontend().tls.as_mut().unwrap().tls.revocations = revocations;
+    rig.serve();
+    assert_eq!(revoked.get(""), None);
+}
+
+#[test]
+fn no_version_or_cipher_is_spoken_that_was_left_out() {
+    use TlsVersion::*;
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh(CERTIFICATES);
+    let (old, new) = ("ECDHE-ECDSA-AES128-SHA", "TLS_AES_128_GCM_SHA256");
+    for (versions, ciphers, spoken) in [
+        (&[Tls12, Tls13][..], &[old, new][..], [true, true]),
+        (&[Tls12, Tls13], &[new], [false, true]),
+        (&[Tls12, Tls13], &[old], [true, false]),
+        (&[Tls11, Tls13], &[old, new], [false, true]),
+    ] {
+        let ciphers = ciphers.iter().map(|&it| it.into()).collect();
+        let tls = Tls { versions: versions.into(), ciphers, ..tls(&rig, &["a.example"]) };
+        rig.frontend().tls = Some(Termination { tls, ..Termination::default() });
+        rig.serve();
+        let works =
+            |flags| browse(&rig, "a.example", &format!("--http1.1 {flags}")).contains("member");
+        assert_eq!(["--tlsv1.2 --tls-max 1.2", "--tlsv1.3"].map(works), spoken, "{versions:?}");
     }
 }

@@ -88,7 +88,23 @@ pub fn assign(fields: Fields<'_>, names: References, tls: &mut Tls) -> Result<()
     if tls.authorities.is_empty() && !tls.revocations.is_empty() {
         return Err(crate::Error::invalid(names[2], format_args!("It needs a {}", names[1])));
     }
-    Ok(())
+    match ["tls_versions", "tls_ciphers"].into_iter().find(|it| fields.get(it).is_some()) {
+        Some(name) => require_speakable(name, &tls.compile()),
+        None => Ok(()),
+    }
+}
+
+/// Refuses what a proxy could serve only with more or fewer versions and ciphers than were asked for.
+fn require_speakable(name: &str, tls: &proxy::Tls) -> Result<()> {
+    let usable = tls.versions.iter().filter(|&&it| tls.has_cipher_for(it)).count();
+    let why = match usable {
+        0 => "None of the ciphers is for one of the versions. Those of TLSv1.3 begin with TLS_",
+        _ if usable > tls.spoken_versions().len() => {
+            "No version between two others can be left out"
+        }
+        _ => return Ok(()),
+    };
+    Err(crate::Error::invalid(name, why))
 }
 
 fn read_ciphers(field: Field<'_>) -> Result<String> {
