@@ -18,5 +18,5 @@ mod token;
 pub use issuer::{API_SERVER_FILES, Issuer, certify_machine};
 pub use protocol::{Failure, JoinRequest, Joined, PORT, join, renew};
 pub use server::serve;
-pub use settings::{ControlMachine, OwnAddress, Role, SETTINGS_FILE, Settings};
+pub use settings::{ControlMachine, OwnAddress, Role, SETTINGS_FILE, Settings, words};
 pub use token::{Grant, Kind, Token};

@@ -1,10 +1,15 @@
 //! `meshgate.env`, which `meshgate run` reads. It has the syntax of systemd's environment files.
 //! As in a shell, a line may also begin with `export`, and end in a comment.
 
+mod syntax;
+
 use std::{collections::BTreeMap, fmt, net::IpAddr, net::SocketAddr, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+
+use self::syntax::Entry;
+pub use self::syntax::words;
 
 /// Its name in a machine's folder.
 pub const SETTINGS_FILE: &str = "meshgate.env";
@@ -119,7 +124,8 @@ impl fmt::Display for ControlMachine {
 
 /// The file's assignments and comments, each as it was written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings(Vec<String>);
+#[serde(try_from = "Vec<String>", into = "Vec<String>")]
+pub struct Settings(Vec<Entry>);
 
 impl Settings {
     /// Reads the file in `dir`. One that is missing is empty.
@@ -134,39 +140,24 @@ impl Settings {
 
     /// As with systemd, a comment may be in any encoding.
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let settings: Self = meshgate_input::clean(&String::from_utf8_lossy(bytes)).parse()?;
-        let is_text = |it: &str| !it.contains([char::REPLACEMENT_CHARACTER, '\0']);
-        ensure!(
-            settings.assignments().all(|it| is_text(it.0) && is_text(it.1)),
-            "save it as UTF-8"
-        );
-        Ok(settings)
+        ensure!(!bytes.contains(&0), "save it as UTF-8");
+        meshgate_input::clean(&String::from_utf8_lossy(bytes)).parse()
     }
 
     /// A setting without its quotes. As with systemd, the last assignment counts.
     pub fn get(&self, name: &str) -> Option<&str> {
-        let (_, value) = self.assignments().rfind(|&(it, _)| it == name)?;
-        Some(value.trim_matches(['"', '\'']))
+        Some(self.assignments().rfind(|&(it, _)| it == name)?.1)
     }
 
-    /// Every setting as a process would get it, without its quotes and escapes.
-    pub fn values(&self) -> Result<BTreeMap<String, String>> {
-        let plain = |(name, value): (&str, &str)| {
-            let value = match value.starts_with(['"', '\'']) {
-                true => shlex::split(value).map(|words| words.join(" ")),
-                false => Some(value.replace("\\\n", "")),
-            };
-            let value = value.with_context(|| format!("a quote in {name} has no end"))?;
-            Ok((name.to_owned(), value))
-        };
-        let is_name = |name: &str| !name.is_empty() && !name.contains(char::is_whitespace);
-        self.assignments().filter(|it| is_name(it.0)).map(plain).collect()
+    /// Every setting as a process would get it.
+    pub fn values(&self) -> BTreeMap<String, String> {
+        self.assignments().map(|(name, value)| (name.into(), value.into())).collect()
     }
 
     /// A setting with commas between its entries. One that is missing has none.
     pub fn list<T: FromStr<Err: fmt::Display>>(&self, name: &str) -> Result<Vec<T>> {
-        let text = self.get(name).filter(|it| !it.is_empty()).map(|it| it.replace("\\\n", ""));
-        let entries = text.iter().flat_map(|text| text.split(','));
+        let entries =
+            self.get(name).filter(|it| !it.is_empty()).into_iter().flat_map(|it| it.split(','));
         let entries: Result<_, _> = entries.map(meshgate_input::value).collect();
         entries.map_err(|why| anyhow!("{name} in {SETTINGS_FILE} is wrong: {why}"))
     }
@@ -176,8 +167,7 @@ impl Settings {
         let value = value.to_string();
         match self.get(name) {
             Some(old) => ensure!(old == value, "{SETTINGS_FILE} has {name}={old}, and not {value}"),
-            None if value.contains(' ') => self.0.push(format!("{name}=\"{value}\"")),
-            None => self.0.push(format!("{name}={value}")),
+            None => self.0.push(Entry::new(name, &value)),
         }
         Ok(())
     }
@@ -190,8 +180,9 @@ impl Settings {
         match self.get(name) {
             Some(old) if has_it(old) => Ok(()),
             Some(old) if !sets_it(old) => {
-                let both = format!("{name}=\"{}\"", format!("{old} {flag}").trim());
-                let is_it = |it: &&mut String| assignment(it).is_some_and(|it| it.0 == name);
+                let both = Entry::new(name, format!("{old} {flag}").trim());
+                let is_it =
+                    |it: &&mut Entry| it.assignment.as_ref().is_some_and(|it| it.name == name);
                 *self.0.iter_mut().rfind(is_it).context("that setting is gone")? = both;
                 Ok(())
             }
@@ -206,16 +197,19 @@ impl Settings {
 
     pub(crate) fn only(&self, is_wanted: impl Fn(&str) -> bool) -> Self {
         let wanted = self.assignments().filter(|(name, _)| is_wanted(name));
-        Self(wanted.map(|(name, value)| format!("{name}={value}")).collect())
+        Self(wanted.map(|(name, value)| Entry::new(name, value)).collect())
     }
 
     /// For the machine at `to`: flags such as `--metadata-listen` get its address in the place of `from`.
-    pub(crate) fn moved(mut self, from: IpAddr, to: IpAddr) -> Self {
-        for flag in ["-listen ", "-listen="] {
+    pub(crate) fn moved(self, from: IpAddr, to: IpAddr) -> Self {
+        let moved = |value: String, flag| {
             let [old, new] = [from, to].map(|ip| format!("{flag}{}:", OwnAddress(ip)));
-            self.0.iter_mut().for_each(|entry| *entry = entry.replace(&old, &new));
-        }
-        self
+            value.replace(&old, &new)
+        };
+        let entry = |(name, value): (&str, &str)| {
+            Entry::new(name, &["-listen ", "-listen="].into_iter().fold(value.into(), moved))
+        };
+        Self(self.assignments().map(entry).collect())
     }
 
     /// This machine's, once it has begun to found or join a cloud.
@@ -248,55 +242,35 @@ impl Settings {
     }
 
     fn assignments(&self) -> impl DoubleEndedIterator<Item = (&str, &str)> {
-        self.0.iter().filter_map(|it| assignment(it))
+        self.0.iter().filter_map(|it| it.assignment.as_ref()).map(|it| (&*it.name, &*it.value))
     }
-}
-
-/// An entry's name, and its value with any quotes.
-fn assignment(entry: &str) -> Option<(&str, &str)> {
-    let (name, value) = entry.split_once('=').filter(|_| !is_comment(entry))?;
-    let name = match name.trim().split_once(char::is_whitespace) {
-        Some(("export", name)) => name,
-        _ => name,
-    };
-    // A comment begins a word, outside of quotes.
-    let mut starts = value.match_indices('#').map(|(at, _)| &value[..at]);
-    let plain = starts.find(|it| it.ends_with([' ', '\t']) && shlex::split(it).is_some());
-    Some((name.trim(), plain.unwrap_or(value).trim()))
-}
-
-fn is_comment(entry: &str) -> bool {
-    entry.trim_start().starts_with(['#', ';'])
-}
-
-/// Whether the next line belongs to it, because of a backslash or an open quote.
-fn is_unfinished(entry: &str) -> bool {
-    let value = entry.split_once('=').map_or("", |(_, value)| value.trim_start());
-    let is_open = |quote| value.strip_prefix(quote).is_some_and(|rest| !rest.contains(quote));
-    !is_comment(entry) && (entry.ends_with('\\') || is_open('"') || is_open('\''))
 }
 
 impl FromStr for Settings {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (mut entries, mut lines) = (Vec::new(), text.lines());
-        while let Some(first) = lines.next() {
-            let mut entry = first.to_owned();
-            while is_unfinished(&entry) {
-                let name = first.split('=').next().unwrap_or_default();
-                entry += "\n";
-                entry += lines.next().with_context(|| format!("the value of {name} has no end"))?;
-            }
-            entries.push(entry);
-        }
-        Ok(Self(entries))
+        syntax::entries(text).map(Self)
+    }
+}
+
+impl TryFrom<Vec<String>> for Settings {
+    type Error = anyhow::Error;
+
+    fn try_from(entries: Vec<String>) -> Result<Self> {
+        entries.join("\n").parse()
+    }
+}
+
+impl From<Settings> for Vec<String> {
+    fn from(settings: Settings) -> Self {
+        settings.0.into_iter().map(|it| it.text).collect()
     }
 }
 
 impl fmt::Display for Settings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|entry| writeln!(f, "{entry}"))
+        self.0.iter().try_for_each(|entry| writeln!(f, "{}", entry.text))
     }
 }
 
@@ -311,7 +285,7 @@ mod tests {
         };
         let settings: Settings = flags("10.0.0.1").parse().unwrap();
         let moved = settings.moved([10, 0, 0, 1].into(), [10, 0, 0, 20].into());
-        assert_eq!(moved, flags("10.0.0.20").parse().unwrap());
+        assert_eq!(moved.values(), flags("10.0.0.20").parse::<Settings>().unwrap().values());
     }
 
     #[test]
@@ -331,7 +305,7 @@ mod tests {
     #[test]
     fn a_value_loses_only_its_outer_quotes() {
         let text = "A=\"--a 'b c' \\\n--d \\\"$e\\\"\"\nB=1,\\\n2\nC=x 'y'\nD=\n";
-        let values = text.parse::<Settings>().unwrap().values().unwrap();
+        let values = text.parse::<Settings>().unwrap().values();
         assert_eq!(Vec::from_iter(values.values()), ["--a 'b c' --d \"$e\"", "1,2", "x 'y'", ""]);
     }
 
@@ -339,11 +313,49 @@ mod tests {
     fn a_line_may_begin_with_export_and_end_in_a_comment() {
         let text = "export A=1,2 # it's new\nB=\"3, 4\"\t# old\nC='x #y' #z\nD=x#y\nE= # none\n";
         let mut settings: Settings = text.parse().unwrap();
-        let values = settings.values().unwrap();
+        let values = settings.values();
         assert_eq!(Vec::from_iter(values.values()), ["1,2", "3, 4", "x #y", "x#y", ""]);
         assert_eq!(["A", "B"].map(|it| settings.list::<u8>(it).unwrap()), [[1, 2], [3, 4]]);
         settings.add_flag("A", "--b").unwrap();
         assert_eq!(settings.get("A"), Some("1,2 --b"));
+    }
+
+    #[test]
+    fn a_comment_ends_with_its_own_line() {
+        let text = "A=--a # --b \\\nB=\"--c\" # \"\\\n# \\\nC=--d \\\n# --e\nD=1";
+        let values = text.parse::<Settings>().unwrap().values();
+        assert_eq!(Vec::from_iter(values.values()), ["--a", "--c", "--d", "1"]);
+    }
+
+    #[test]
+    fn what_would_be_skipped_is_refused_with_its_line() {
+        for (text, why) in [
+            ("A=1\nA+=2", "line 2"),
+            ("A=--a\n  --b=1", "line 2"),
+            ("A=--a \\\n# --b \\\n--c", "line 3"),
+            ("A=--a \\ \n--b", "line 2"),
+            ("A: 1", "NAME=value"),
+            ("A=--a \\\nB=--b", "runs on into B"),
+            ("A=\"--a\nB=--b\"", "runs on into B"),
+            ("# A\rB=1", "CRLF"),
+        ] {
+            let error = format!("{:#}", text.parse::<Settings>().unwrap_err());
+            assert!(error.contains(why), "{text:?}: {error}");
+        }
+        for flags in ["#--a --b", "--a #--b --c", "--a\n# it's --b\n--c"] {
+            assert!(words("A", flags).unwrap_err().to_string().contains("has a #"), "{flags}");
+        }
+        assert_eq!(words("A", "a#b '#c' \"d #e\" \\#f").unwrap(), ["a#b", "#c", "d #e", "#f"]);
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved_and_on_a_machine_that_joins() {
+        let text = "A=\"--a 'b c' \\\n --d \\\"e\\\"\n--f\"\nB=X=1,\\\nY=2\nC=it's\n";
+        let clean: Settings = text.parse().unwrap();
+        let saved = format!("\u{feff}{}", text.replace("B=", "\u{feff}B=").replace('\n', "\r\n"));
+        assert_eq!(Settings::decode(saved.as_bytes()).unwrap().values(), clean.values());
+        let sent = Vec::from(clean.only(|_| true));
+        assert_eq!(Settings::try_from(sent).unwrap().values(), clean.values());
     }
 
     #[test]

@@ -1,17 +1,18 @@
 //! What each role needs, and its command line.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use meshgate_issuer::{Role, SETTINGS_FILE};
+use meshgate_issuer::{ControlMachine, Role, SETTINGS_FILE, words};
 use meshgate_telemetry::{LogFormat, ports};
 use rustix::thread::CapabilitySet;
 
 use super::Args;
-use super::relays::RelayList;
+use super::relays::{RelayList, list};
 use crate::local_cluster::SECRET_FILE;
 use crate::machine::folder::Folder;
 
@@ -69,7 +70,7 @@ pub struct Plan {
     pub relays: Option<RelayList>,
     /// The role shows on this socket that it is not frozen.
     pub watchdog: Option<PathBuf>,
-    /// The file of a host's meters, and the folder that gets a copy when the agent has ended.
+    /// The folder of a host's meters, and the one that gets a copy when the agent has ended.
     pub meters: Option<(PathBuf, PathBuf)>,
     /// What the role starts goes on without it, and is not waited for.
     pub leaves_children: bool,
@@ -84,8 +85,10 @@ impl Plan {
             "{} is missing; run `meshgate found` or `meshgate join` first",
             file.display()
         );
+        let settings = folder.settings()?.values();
+        settings.keys().try_for_each(|it| refuse_misspelt_flags(it))?;
         let mut draft = Draft {
-            plan: Self { settings: folder.settings()?.values()?, ..Self::default() },
+            plan: Self { settings, ..Self::default() },
             flags: Vec::new(),
             root: std::path::absolute(&args.root)?,
             folder,
@@ -93,9 +96,8 @@ impl Plan {
         draft.describe(args.service)?;
         draft.flags.push(("--log-format", name_of(log_format)));
 
-        let setting = format!("{}_FLAGS", name_of(args.service).to_uppercase());
-        let more = shlex::split(&draft.setting(&setting).unwrap_or_default());
-        let mut more = more.with_context(|| format!("a quote in {setting} has no end"))?;
+        let setting = flags_setting(args.service);
+        let mut more = words(&setting, &draft.setting(&setting).unwrap_or_default())?;
         more.extend(args.flags.iter().cloned());
         draft.plan.relays.iter_mut().try_for_each(|it| it.add_flagged(&more))?;
         let is_given = |flag: &str| more.iter().any(|it| it.split('=').next() == Some(flag));
@@ -164,7 +166,7 @@ impl Draft {
                 // If libvirt has started first, its hook has made this as root.
                 self.folder("--runs", runtime.join("runs"), 0o755);
                 self.unless_set("MESHGATE_PROXY_SOCKET", &proxy_socket);
-                self.plan.meters = Some((runtime.join("runtime/meters.table"), state));
+                self.plan.meters = Some((runtime.join("runtime"), state));
                 self.plan.filter = Some(match self.folder.has("taps.nft") {
                     true => fs::read_to_string(config.join("taps.nft")).context("taps.nft")?,
                     false => TAP_FILTER.to_owned(),
@@ -192,8 +194,10 @@ impl Draft {
                 self.path("--agent-socket", proxy_socket);
                 self.folder("--runtime-dir", runtime, 0o700);
                 if let Some(control) = self.setting("CONTROL") {
-                    let addresses = control.split(',').filter_map(|it| it.rsplit('=').next());
-                    let servers = addresses.map(|it| format!("{it}:{METADATA_PORT}"));
+                    let machines = list::<ControlMachine>("CONTROL", &control)?;
+                    let servers = machines
+                        .iter()
+                        .map(|it| SocketAddr::new(it.address, METADATA_PORT).to_string());
                     self.flags.push(("--metadata-servers", Vec::from_iter(servers).join(",")));
                 }
             }
@@ -290,6 +294,22 @@ const AGENT: &str = "meshgate-agent";
 fn etcd_of(program: &Path) -> PathBuf {
     let packaged = program.parent() == Some(Path::new("/usr/bin"));
     if packaged { "/usr/lib/meshgate/etcd".into() } else { program.with_file_name("etcd") }
+}
+
+fn flags_setting(service: Service) -> String {
+    format!("{}_FLAGS", name_of(service).to_uppercase())
+}
+
+/// Any other name is only passed on to the role, which would ignore these flags.
+fn refuse_misspelt_flags(name: &str) -> Result<()> {
+    let known = Vec::from_iter(Service::value_variants().iter().map(|&it| flags_setting(it)));
+    let is_for_flags = name.to_uppercase().trim_end_matches('S').ends_with("_FLAG");
+    ensure!(
+        !is_for_flags || known.iter().any(|it| it == name),
+        "no role reads {name} in {SETTINGS_FILE}; name it one of {}",
+        known.join(", ")
+    );
+    Ok(())
 }
 
 fn name_of(choice: impl ValueEnum) -> String {
