@@ -18,6 +18,8 @@ pub struct RelayList {
     seen: Vec<SocketAddr>,
     /// What a gateway keeps its tenants from, which is fixed at its start.
     protected: Option<Vec<IpNet>>,
+    /// Whether `file` has `relays`.
+    is_written: bool,
     /// Why the last edit was refused.
     complaint: String,
 }
@@ -36,7 +38,7 @@ impl RelayList {
             networks.extend(relays.iter().map(|it| IpNet::from(it.ip())));
         }
         let (flagged, seen, complaint) = Default::default();
-        Ok(Self { settings, file, relays, flagged, seen, protected, complaint })
+        Ok(Self { settings, file, relays, flagged, seen, protected, is_written: false, complaint })
     }
 
     /// Adds the relays that these flags of the operator's name.
@@ -48,8 +50,14 @@ impl RelayList {
         Ok(())
     }
 
-    pub fn write(&self) -> Result<()> {
-        self.write_list(&self.relays)
+    /// The agent has the list in its flags too. So it starts although the disk is full, if no older list overrules those.
+    pub fn write(&mut self) -> Result<()> {
+        self.is_written = self.write_list(&self.relays).is_ok();
+        if !self.is_written && self.file.exists() {
+            fs::remove_file(&self.file)
+                .with_context(|| format!("cannot replace {}", self.file.display()))?;
+        }
+        Ok(())
     }
 
     /// Reads the settings again. An edit that is wrong is logged once, and changes nothing.
@@ -63,7 +71,11 @@ impl RelayList {
     }
 
     fn take_edit(&mut self) -> Result<()> {
-        let settings = Settings::load(&self.settings)?.values()?;
+        if !self.is_written {
+            self.write_list(&self.relays)?;
+            self.is_written = true;
+        }
+        let settings = Settings::load(&self.settings)?;
         let Some(text) = settings.get("RELAYS") else { return Ok(()) };
         let relays: Vec<SocketAddr> = list("RELAYS", text)?;
         // A file that is being written can end in a list that is sound, and wrong.
@@ -93,7 +105,10 @@ impl RelayList {
     }
 }
 
-fn list<T: std::str::FromStr<Err: std::fmt::Display>>(name: &str, text: &str) -> Result<Vec<T>> {
+pub fn list<T: std::str::FromStr<Err: std::fmt::Display>>(
+    name: &str,
+    text: &str,
+) -> Result<Vec<T>> {
     let entries: Result<_, _> = text.split(',').map(meshgate_input::value).collect();
     entries.map_err(|why| anyhow!("{name} in {SETTINGS_FILE} is wrong: {why}"))
 }
@@ -117,6 +132,21 @@ mod tests {
             assert!(list.complaint.contains(complaint), "{edit}: {}", list.complaint);
             assert_eq!(fs::read_to_string(&file).unwrap(), sound);
         }
+    }
+
+    #[test]
+    fn a_list_that_cannot_be_written_stops_no_start_and_is_written_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, file) = (folder.path(), folder.path().join("relays"));
+        fs::write(&file, "10.0.0.9:1").unwrap();
+        fs::create_dir(dir.join("relays.draft")).unwrap();
+        let mut list = RelayList::new(dir.into(), file.clone(), "10.0.0.1:1", None).unwrap();
+        list.write().unwrap();
+        list.follow();
+        assert!(!file.exists() && list.complaint.contains("cannot write"));
+        fs::remove_dir(dir.join("relays.draft")).unwrap();
+        list.follow();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "10.0.0.1:1");
     }
 
     #[test]

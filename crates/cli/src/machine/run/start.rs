@@ -18,7 +18,7 @@ use crate::machine::services::run;
 /// A relay has three streams for each of its agents, and a host a socket for each of its VMs.
 const OPEN_FILES: u64 = 65_536;
 
-pub fn start(plan: Plan) -> Result<Running> {
+pub fn start(mut plan: Plan) -> Result<Running> {
     let owner = fs::metadata(&plan.credentials).with_context(|| {
         format!("cannot use {}; does this machine have that role?", plan.credentials.display())
     })?;
@@ -41,7 +41,7 @@ pub fn start(plan: Plan) -> Result<Running> {
     }
     thread::set_no_new_privs(true)?;
 
-    plan.relays.iter().try_for_each(|it| it.write())?;
+    plan.relays.iter_mut().try_for_each(|it| it.write())?;
     let mut command = Command::new(&plan.program);
     command.args(&plan.arguments).envs(&plan.settings).env_remove(NOTIFY_SOCKET);
     let watchdog = plan.watchdog.as_deref().map(|path| {

@@ -1,5 +1,6 @@
 //! The role's parent: it passes on the word to stop, and does what must follow the role's end.
 
+use std::fs::{File, TryLockError};
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::time::Duration;
@@ -55,8 +56,8 @@ impl Running {
                 kill_process(self.role, signal)?;
             }
         }
-        if let Some((table, folder)) = &self.plan.meters
-            && let Err(error) = save_meters(table, folder)
+        if let Some((runtime, folder)) = &self.plan.meters
+            && let Err(error) = save_meters(runtime, folder)
         {
             tracing::warn!(%error, "cannot save the meters, so a reboot loses the last counts");
         }
@@ -98,10 +99,20 @@ fn notify(message: &str) {
 }
 
 /// Keeps one copy for each boot. The next agent reports the counts that no API server had read before a reboot.
-fn save_meters(table: &Path, folder: &Path) -> io::Result<()> {
-    if table.exists() {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().replace('-', "");
-        fs::copy(table, folder.join(format!("meters-{boot}.table")))?;
+///
+/// That agent takes the copy for the table's end. So it is made whole or not at all, and only under the agents' lock.
+fn save_meters(runtime: &Path, folder: &Path) -> io::Result<()> {
+    let table = runtime.join("meters.table");
+    if !table.exists() {
+        return Ok(());
     }
-    Ok(())
+    let lock = File::open(runtime)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => return Ok(()),
+        locked => locked?,
+    }
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().replace('-', "");
+    let draft = folder.join("meters.draft");
+    fs::copy(table, &draft)?;
+    fs::rename(draft, folder.join(format!("meters-{boot}.table")))
 }

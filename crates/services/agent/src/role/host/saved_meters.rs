@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -45,6 +45,14 @@ struct TableCopy {
 impl TableCopy {
     fn is_final(&self) -> bool {
         !self.path.to_string_lossy().ends_with(OUTDATED)
+    }
+
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        if self.table != other.table || self.meters.len() > other.meters.len() {
+            return self.table == other.table;
+        }
+        let theirs = BTreeMap::from_iter(other.meters.iter().map(|it| (it.id, it.totals)));
+        self.meters.iter().any(|it| theirs.get(&it.id).is_some_and(|&totals| it.totals > totals))
     }
 }
 
@@ -98,7 +106,15 @@ impl SavedMeters {
 impl Saved {
     fn read(dir: &Path, table: u64) -> Self {
         let mut copies = latest_copies(dir);
-        // A final copy has all that the running one has, whatever their dates say.
+        // A final copy that has less than the running one was cut short, or was not made at its table's end.
+        let is_false =
+            |it: &TableCopy| it.is_final() && copies.iter().any(|other| other.is_ahead_of(it));
+        let false_ones =
+            Vec::from_iter(copies.iter().filter(|it| is_false(it)).map(|it| it.path.clone()));
+        for copy in copies.extract_if(.., |it| false_ones.contains(&it.path)) {
+            _ = fs::remove_file(copy.path);
+        }
+        // Any other has all that the running one has, whatever their dates say.
         let ended =
             BTreeSet::from_iter(copies.iter().filter(|it| it.is_final()).map(|it| it.table));
         for copy in copies.extract_if(.., |it| !it.is_final() && ended.contains(&it.table)) {
@@ -232,6 +248,8 @@ mod tests {
         Saved::read(dir, 7);
         count(&table, 100);
         write_copy(&running_copy(dir, 7), &read_in_use(&table).unwrap()).unwrap();
+        assert_eq!(after_boot(), (vec![100], vec![]));
+        count(&dir.join("meters-boot.table"), 50);
         assert_eq!(after_boot(), (vec![100], vec![]));
         count(&dir.join("meters-boot.table"), 200);
         assert_eq!(after_boot().0, [200]);
