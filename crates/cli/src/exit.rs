@@ -18,6 +18,9 @@ Exit codes:
   4  any other error
   5  a benchmark run is invalid: its generator lagged, lost frames, or checked nothing";
 
+const CONTAINER_ADVICE: &str = "This command runs in a container, which writes only in and below the current folder. \
+    Change to the folder that you want, and give a relative name.";
+
 /// How a command ended.
 #[allow(missing_docs, reason = "HELP explains each")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +70,11 @@ pub fn report(result: anyhow::Result<Exit>) -> Exit {
         Err(error) => error,
     };
     // It may quote a tenant's text.
-    let lines: Vec<_> = format!("{error:#}").lines().map(one_line).collect();
+    let mut lines: Vec<_> = format!("{error:#}").lines().map(one_line).collect();
+    let read_only = std::io::Error::from(rustix::io::Errno::ROFS).to_string();
+    if lines.concat().contains(&read_only) && std::env::var_os("MESHGATE_IN_CONTAINER").is_some() {
+        lines.push(CONTAINER_ADVICE.into());
+    }
     end_logging(&format!("error: {}\n", lines.join("\n")));
     match error.downcast_ref() {
         Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
