@@ -299,3 +299,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} receives {{ $labels.reason }} tunnel packets."
+  - name: meshgate-monitoring
+    rules:
+      - alert: MeshgateNotWatched
+        expr: max(up{job="meshgate-api"}) == 0 or (max(up{job="meshgate-api"}) unless on () up{job="meshgate-store"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No API server answers Prometheus or gives it its targets, so other alerts cannot fire."

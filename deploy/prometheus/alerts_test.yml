@@ -51,3 +51,16 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="MeshgateHookMissing", alertstate="firing", severity="critical"}', value: 1}
           - {labels: 'ALERTS{alertname="MeshgateGuestUnreported", alertstate="firing", severity="critical"}', value: 1}
+  # Prometheus has restarted, and no API server lists the store's members until the fourth minute.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="meshgate-api"}', values: 1x6}
+      - {series: 'up{job="meshgate-store"}', values: _ _ _ _ 1x2}
+      - {series: meshgate_store_leader, values: _ _ _ _ 1x2}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MeshgateNotWatched", alertstate="firing", severity="critical"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m

@@ -13,3 +13,7 @@ scrape_configs:
       - url: http://10.0.0.1:9703/targets
       - url: http://10.0.0.2:9703/targets
       - url: http://10.0.0.3:9703/targets
+      # These list the store's members and the relays even while the store is down.
+      - url: http://10.0.0.1:9703/targets/control
+      - url: http://10.0.0.2:9703/targets/control
+      - url: http://10.0.0.3:9703/targets/control

@@ -114,6 +114,41 @@ fn a_host_runs_behind_its_filter_as_its_own_user_and_its_meters_are_saved_when_i
 }
 
 #[test]
+fn a_host_saves_no_meters_in_which_another_agent_counts() {
+    if !has_own_network(&["nft"]) {
+        return;
+    }
+    let machine = with_settings("");
+    fs::create_dir_all(machine.path("run/meshgate-host/runtime")).unwrap();
+    fs::write(machine.path("run/meshgate-host/runtime/meters.table"), "counts").unwrap();
+    let other_agent = fs::File::open(machine.path("run/meshgate-host/runtime")).unwrap();
+    other_agent.lock().unwrap();
+    assert_eq!(end_of(Running(with_agent(&machine, "exit 1", "host").spawn().unwrap())), Some(1));
+    assert_eq!(fs::read_dir(machine.path("var/lib/meshgate-host")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_role_refuses_flags_that_it_would_not_get() {
+    for (text, why) in [
+        (
+            "GATEWAY_FLAGS=\"--workers 2 \\\n# --a \\\n--protect 192.0.2.0/24\"",
+            "GATEWAY_FLAGS has a #",
+        ),
+        ("GATEWAY_FLAGS+=--protect 192.0.2.0/24", "NAME=value"),
+        ("gateway_flags=--protect 192.0.2.0/24", "no role reads gateway_flags"),
+    ] {
+        with_settings(text).run("run gateway --config-dir . --dry-run").expect(4, &[why]);
+    }
+}
+
+#[test]
+fn a_supervisor_of_web_proxies_is_given_control_machines_of_either_ip_version() {
+    with_settings("CONTROL=a=fd00::1, b=10.0.0.2")
+        .run("run web --config-dir . --dry-run")
+        .expect(0, &["--metadata-servers=[fd00::1]:9698,10.0.0.2:9698"]);
+}
+
+#[test]
 fn the_list_that_an_agent_follows_keeps_the_relays_of_its_flags() {
     if !has_own_network(&["nft"]) {
         return;
@@ -181,6 +216,21 @@ fn prometheus_discovers_each_process_until_its_machine_is_retired() {
     eventually("all are listed", || targets() == all);
     eventually("it is retired", || founder.run("retire gateway-0").code == Some(0));
     eventually("the gateway is gone", || targets() == all[1..]);
+}
+
+#[test]
+fn prometheus_discovers_the_store_and_the_relays_at_a_server_that_has_never_read_the_store() {
+    let (mut founder, runtime) = (Machine::founder(), tokio::runtime::Runtime::new().unwrap());
+    ["api", "relay", "store"].into_iter().for_each(|it| founder.stop(it));
+    founder.start(&["api"]);
+    let get = |path: &str| {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client.get(format!("http://{}:9703{path}", founder.address));
+        runtime.block_on(async { request.send().await?.text().await }).unwrap_or_default()
+    };
+    eventually("it is without the store", || get("/targets").contains("has not read the fleet"));
+    let control = get("/targets/control");
+    assert!([":9701", ":9702"].iter().all(|it| control.contains(it)), "{control}");
 }
 
 #[test]

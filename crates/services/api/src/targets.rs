@@ -42,7 +42,9 @@ impl Targets {
             let unknown = (StatusCode::SERVICE_UNAVAILABLE, "this server has not read the fleet\n");
             targets.groups().map(Json).ok_or(unknown)
         };
-        Router::new().route("/targets", get(answer))
+        // A Prometheus that has lost power too has no last list, and must see what the store waits for.
+        let control = Json(self.stores_and_relays.clone());
+        Router::new().route("/targets", get(answer)).route("/targets/control", get(control))
     }
 
     fn groups(&self) -> Option<Vec<Value>> {
