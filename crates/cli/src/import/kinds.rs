@@ -53,7 +53,7 @@ const LOGS: &str = "logs";
 pub const BALANCERS: &str = "loadbalancers";
 pub const MEMBERS: &str = "members";
 pub const L7_POLICIES: &str = "l7policies";
-const L7_RULES: &str = "rules";
+pub const L7_RULES: &str = "rules";
 const STATEFULNESS: &str = "security_groups_default_statefulness";
 
 /// The kinds that not every Neutron has, each with the extension that brings it.

@@ -4,6 +4,7 @@ mod kinds;
 mod losses;
 mod neutron;
 mod plan;
+mod policies;
 mod report;
 mod review;
 mod simplify;

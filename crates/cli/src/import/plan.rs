@@ -11,8 +11,8 @@ use meshgate_neutron::import::{self, Attributes, Batch, Held, Standing, Step, wi
 use serde_json::Value;
 
 use super::kinds::{
-    ADDRESS_GROUPS, FLOATING_IPS, FORWARDINGS, KINDS, POLICIES, PORTS, QOS, ROUTERS, RULES, TRUNKS,
-    rank,
+    ADDRESS_GROUPS, FLOATING_IPS, FORWARDINGS, KINDS, L7_POLICIES, POLICIES, PORTS, QOS, ROUTERS,
+    RULES, TRUNKS, rank,
 };
 use super::source::{Resource, Source};
 
@@ -268,6 +268,9 @@ fn stages<'a>(
         if *kind == ROUTERS {
             stage.push((holder, put(Cow::Owned(without(attributes, "routes")))));
             last.insert(0, put(Cow::Owned(only(attributes, &["id", "name", "routes"]))));
+        } else if attributes.get(L7_POLICIES) == Some(&Value::Array(Vec::new())) {
+            // A listener's policies are steps of their own, and an earlier import may have brought them.
+            stage.push((holder, put(Cow::Owned(without(attributes, L7_POLICIES)))));
         } else {
             stage.push((holder, put(Cow::Borrowed(attributes))));
         }

@@ -9,6 +9,7 @@ use meshgate_client::{Client, Method, Request};
 use meshgate_neutron::import::{Batch, Finding, Flaw, Step, without};
 use uuid::Uuid;
 
+use super::policies;
 use super::source::{Source, text};
 
 const REHEARSAL_TIME: Duration = Duration::from_secs(900);
@@ -38,20 +39,26 @@ pub struct Reviewer<'a> {
 impl Reviewer<'_> {
     /// If every loss is accepted, `batches` can then be written.
     pub async fn review(&self, batches: &mut [Batch<'_>]) -> Result<Vec<Loss>> {
-        let mut body = Vec::new();
-        batches.iter().try_for_each(|batch| serde_json::to_writer(&mut body, batch))?;
-        let request = Request::write(Method::POST, "/meshgate/v1/import/rehearsal", body);
-        let reply = self.api.with_timeout(REHEARSAL_TIME).call(request).await;
-        let findings: Vec<Vec<Finding>> = reply.context("cannot rehearse the import")?.json()?;
-
+        let mut findings = self.rehearse(batches).await?;
         let mut losses = self.unsupported(batches);
+        let lost_rules = self.lost_rules(batches, &findings);
+        if !lost_rules.is_empty() {
+            policies::reject_for(batches, &lost_rules.iter().map(|it| it.id.clone()).collect());
+            losses.extend(lost_rules);
+            findings = self.rehearse(batches).await?;
+        }
         // The resources that are left out, each with whether that is accepted.
         let mut left_out = HashMap::new();
         for (batch, findings) in batches.iter_mut().zip(findings) {
             let mut dropped = BTreeSet::new();
             for finding in findings {
+                // Not even the rule in its place can be had, as for a quota.
+                let is_final = policies::loses_rule(batch, &finding);
                 let step = batch.steps.get_mut(finding.step).context("the API names no step")?;
-                losses.extend(self.describe(&batch.project, step, &finding, &mut left_out));
+                let loss = self.describe(&batch.project, step, &finding, &mut left_out);
+                losses.extend(loss.map(|it| {
+                    if is_final { Loss { subject: None, accepted: false, ..it } } else { it }
+                }));
                 match (finding.flaw, step) {
                     (Flaw::RefusedAttribute(name), Step::Put { attributes, .. }) => {
                         *attributes = Cow::Owned(without(attributes, &name));
@@ -70,6 +77,27 @@ impl Reviewer<'_> {
             }
         }
         Ok(losses)
+    }
+
+    async fn rehearse(&self, batches: &[Batch<'_>]) -> Result<Vec<Vec<Finding>>> {
+        let mut body = Vec::new();
+        batches.iter().try_for_each(|batch| serde_json::to_writer(&mut body, batch))?;
+        let request = Request::write(Method::POST, "/meshgate/v1/import/rehearsal", body);
+        let reply = self.api.with_timeout(REHEARSAL_TIME).call(request).await;
+        Ok(reply.context("cannot rehearse the import")?.json()?)
+    }
+
+    fn lost_rules(&self, batches: &[Batch<'_>], findings: &[Vec<Finding>]) -> Vec<Loss> {
+        let all = batches
+            .iter()
+            .zip(findings)
+            .flat_map(|(batch, all)| all.iter().map(move |it| (batch, it)));
+        let describe = |(batch, finding): (&Batch<'_>, &Finding)| {
+            let step = &batch.steps[finding.step];
+            let loss = self.describe(&batch.project, step, finding, &mut HashMap::new())?;
+            Some(Loss { message: format!("{} {}", loss.message, policies::EFFECT), ..loss })
+        };
+        all.filter(|(batch, it)| policies::loses_rule(batch, it)).filter_map(describe).collect()
     }
 
     fn accepts(&self, subject: &str, id: &str) -> bool {
