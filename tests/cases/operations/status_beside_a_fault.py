@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`meshgate status` beside a fault. Cases: first, hidden, no_nat."""
+"""`meshgate status` beside a fault. Cases: first, hidden, no_nat, limited."""
 
 import sys
 import time
@@ -44,6 +44,16 @@ def no_nat():
         passed += len(send(vm, OUTSIDE, 1))
     named = [it for it in lab.problems() if vm.port in it]
     return bool(passed) == bool(named), f"{passed} datagrams passed in 30 s; of that port, status says {named}"
+
+
+def limited():
+    """A project meets its quota at the second server. In the control it is the first."""
+    lab = Lab()
+    lab.api.must("PUT", "/quotas/red", {"quota": {"network": 0}})
+    server = "a0" if CONTROL else "a1"
+    require(lambda: lab.api.call("POST", "/networks", {"network": {}}, "red", server).status == 409, "the quota is met")
+    lines = [it for it in lab.cloud.command("status", check=False).stdout.splitlines() if it.startswith("LIMITED")]
+    return len(lines) != 1, f"status says {lines}"
 
 
 tools.main(globals()[sys.argv[1]])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`meshgate whois` in plain use. Cases: virtual, pair, private."""
+"""`meshgate whois` in plain use. Cases: virtual, pair, private, borrowed."""
 import time
 
 from rig.services import Lab, main, rig, send, sh
@@ -46,6 +46,17 @@ def private():
     source = "172.20.1.50" if rig.CONTROL else "172.20.1.51"
     found = [it["private"] for it in holders(lab, guest, source) if it["private"]]
     return bool(found) and source not in str(found), f"{source} sent; whois gives the private address {found}"
+
+
+def borrowed():
+    """A service's port has borrowed a tenant's virtual IP. In the control that port is the tenant's own."""
+    lab, network = start()
+    vip = lab.api.create("red", "port", network_id=network.id, fixed_ips=[{"ip_address": "172.20.1.100"}])
+    port = lab.api.create("red" if rig.CONTROL else "nova", "port", network_id=network.id, allowed_address_pairs=[{"ip_address": "172.20.1.100"}])
+    address = lab.floating("red", vip["id"])["floating_ip_address"]
+    time.sleep(2)
+    projects = [it["project"] for it in lab.whois(f"{address}:80")["holders"] if it["id"] == port["id"]]
+    return projects != [port["project_id"]], f"whois puts a port of {port['project_id']} into {projects}"
 
 
 main(globals())

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::Result;
 use futures_util::future::join_all;
 use meshgate_client::{Client, Error};
-use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status, Upgrade};
+use meshgate_wire::operator::{Agent, LimitedProject, MemberStatus, Relay, Status, Upgrade};
 
 use super::Connection;
 use super::output::{Output, count, table};
@@ -53,6 +53,9 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
             status
         }
     };
+    if answers.iter().any(Result::is_ok) {
+        status.limited = limited_at_any(answers.iter().flatten());
+    }
     let (is_well, best) = (status.problems.is_empty(), unheard(&status));
     for (url, answer) in client.urls().iter().zip(answers) {
         let problem = match answer {
@@ -72,6 +75,18 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
         status.problems.extend(problem.map(|problem| format!("API server {url}: {problem}")));
     }
     Ok(status)
+}
+
+/// Each server knows only of the writes that it has refused itself.
+fn limited_at_any<'a>(answers: impl Iterator<Item = &'a Status>) -> Vec<LimitedProject> {
+    let mut all = Vec::<LimitedProject>::new();
+    for new in answers.flat_map(|it| &it.limited) {
+        match all.iter_mut().find(|it| it.project == new.project) {
+            Some(known) => known.refused_writes += new.refused_writes,
+            None => all.push(new.clone()),
+        }
+    }
+    all
 }
 
 fn render(status: &Status, all: bool) -> String {

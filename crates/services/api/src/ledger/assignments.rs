@@ -41,6 +41,7 @@ pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
         });
         all.extend(users.map(|(user, port)| Assignment {
             kind: "virtual_ip".into(),
+            project: tenant.project_of(user).to_owned(),
             id: tenant.uuid(user),
             name: port.common.name.clone(),
             device_id: device_of(tenant, port),
