@@ -2,7 +2,7 @@
 //!
 //! Nothing here waits for an event, so no fault can lose the work.
 
-use meshgate_model::{Id, TenantId};
+use meshgate_model::{Format, Id, TenantId};
 
 use crate::{
     Caller, Edit, Resource, Role, Tenant,
@@ -34,8 +34,9 @@ pub fn waiting_routers<'a>(
     tenant.find(Key::Unaddressed).filter(has_subnet).map(|it| it.0).collect()
 }
 
-/// The records that earlier releases have left wrong. No write of this release does.
-pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
+/// The records that earlier releases have left wrong, which no write of this release does, and those that an agent
+/// of the cloud's `format` would misread.
+pub fn leftovers(tenant: &Tenant, format: Format) -> Vec<Id> {
     let is_gone = |id| tenant.resource(id).is_none();
     let logs = tenant.all::<Log>().filter(|(_, it)| it.object.port.is_some_and(is_gone));
     let networks = tenant.find(Key::External).filter(|&(id, it)| is_open_unasked(tenant, id, it));
@@ -52,7 +53,8 @@ pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
     let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0)).chain(routers.map(|it| it.0));
     let vips = tenant.all::<Balancer>().map(|it| it.1.object.port);
     let ids = ids.chain(vips.filter(|&it| translations::orphans(tenant, it).next().is_some()));
-    let ids = ids.chain(external_users::outdated(tenant));
+    let ports = (format == Format::FOURTH).then(|| ranges::ports_needing_fifth_format(tenant));
+    let ids = ids.chain(external_users::outdated(tenant)).chain(ports.into_iter().flatten());
     ids.chain(balancers.map(|it| it.0)).chain(members.map(|it| it.0)).collect()
 }
 
@@ -89,6 +91,7 @@ pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             for public in Vec::from_iter(translations::orphans(edit, id).map(|it| it.public)) {
                 floating_ips::stop_translating(edit, id, public);
             }
+            ranges::settle_all(edit, [id].into());
         }
         Some(Resource::Log(_)) => edit.remove(id),
         Some(Resource::Subnet(_) | Resource::SubnetPool(_)) => external_users::mend(edit, id),

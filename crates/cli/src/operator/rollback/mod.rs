@@ -4,6 +4,7 @@ mod schema;
 
 use anyhow::Result;
 use meshgate_model::{Record, Snapshot, decode_stored};
+use meshgate_neutron::ranges::ports_needing_fifth_format;
 use meshgate_schema::Message;
 use meshgate_store::{Store, StoreArgs};
 use meshgate_writer::View;
@@ -18,6 +19,10 @@ It reads the store itself, so it also works once no API server starts.
 
 Example:
   meshgate check-rollback 0.5.0 --store 10.0.0.1:2379 --store-credentials DIR";
+
+const RESERVED_PORTS: &str = "reserved NAT ports";
+const RESERVED_PORTS_ADVICE: &str = "\nOnce only reserved NAT ports are listed, restart one gateway with the old release, and no host. \
+The API servers then take those ports out of use, and their connections go on.";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Release {
@@ -55,7 +60,9 @@ pub async fn run(args: Args) -> Result<bool> {
         let rows =
             found.iter().map(|it| [&it.kind, &it.id, &it.project, &it.reason].map(String::clone));
         let table = table(["KIND", "ID", "PROJECT", "THAT RELEASE LACKS"], rows);
-        format!("{table}\n{} would stop that rollback.", count(found.len(), "record"))
+        let has_ports = found.iter().any(|it| it.reason == RESERVED_PORTS);
+        let advice = if has_ports { RESERVED_PORTS_ADVICE } else { "" };
+        format!("{table}\n{} would stop that rollback.{advice}", count(found.len(), "record"))
     })?;
     Ok(found.is_empty())
 }
@@ -88,6 +95,9 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
             let reason = refused("NeutronResource", meta)
                 .or_else(|| refused("ModelRecord", &record.encode()));
             add(format!("{:?}", resource.kind()), tenant.uuid(*id).to_string(), reason);
+        }
+        for id in ports_needing_fifth_format(tenant).filter(|_| release == Release::Fourth) {
+            add("Port".into(), tenant.uuid(id).to_string(), Some(RESERVED_PORTS.into()));
         }
     }
     for (key, value) in &snapshot.globals {

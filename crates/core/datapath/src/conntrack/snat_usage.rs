@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_model::{Epoch, NAT_BLOCK_PORTS, NatRange, PortRun};
+use meshgate_model::{Epoch, NatRange, PortClass, PortRun, nat_block_of};
 use meshgate_wire::packet::{FlowKey, Tuple, protocol};
 use smallvec::SmallVec;
 
@@ -25,7 +25,7 @@ pub struct SnatUsage {
     by_socket: HashMap<Socket, SmallVec<[Mapping; 1]>, FixedState>,
     /// How many flows of sockets that may go on to other destinations each public port has, and how many such ports each VM has.
     by_public: HashMap<(PortIndex, SocketAddrV4), u32, FixedState>,
-    mapped: HashMap<PortIndex, u32, FixedState>,
+    mapped: HashMap<(PortIndex, PortClass), u32, FixedState>,
     /// The flows on each block of public ports, so that no question about a range reads the table.
     by_block: BTreeMap<BlockKey, Block>,
 }
@@ -73,9 +73,9 @@ impl SnatUsage {
         self.by_public.contains_key(&(port_index, public))
     }
 
-    /// How many of a VM's ports are.
-    pub fn mapped_ports(&self, port_index: PortIndex) -> u32 {
-        self.mapped.get(&port_index).copied().unwrap_or(0)
+    /// How many of a VM's ports of that class are.
+    pub fn mapped_ports(&self, port_index: PortIndex, class: PortClass) -> u32 {
+        self.mapped.get(&(port_index, class)).copied().unwrap_or(0)
     }
 
     /// How the outside already sees the UDP socket that sends this packet.
@@ -105,9 +105,7 @@ impl SnatUsage {
     ) {
         for (&(_, address, first), block) in self.by_block.range_mut(all_blocks(port_index)) {
             let holds = |it: &NatRange| {
-                it.address == address
-                    && it.first <= first + (NAT_BLOCK_PORTS - 1)
-                    && first <= it.last
+                it.address == address && it.first <= nat_block_of(first).1 && first <= it.last
             };
             block.epoch = match ranges.iter().any(holds) {
                 true => Some(epoch),
@@ -131,7 +129,7 @@ impl SnatUsage {
         old.map(|(&(_, address, first), _)| PortRun {
             address: address.into(),
             first,
-            last: first + (NAT_BLOCK_PORTS - 1),
+            last: nat_block_of(first).1,
         })
     }
 
@@ -144,7 +142,8 @@ impl SnatUsage {
         if let Some(socket) = socket(flow.port_index, tuple) {
             if !flow.is_short_service() {
                 let flows = self.by_public.entry((flow.port_index, public)).or_default();
-                *self.mapped.entry(flow.port_index).or_default() += u32::from(*flows == 0);
+                *self.mapped.entry((flow.port_index, PortClass::of(public.port()))).or_default() +=
+                    u32::from(*flows == 0);
                 *flows += 1;
             }
             let all = self.by_socket.entry(socket).or_default();
@@ -172,7 +171,9 @@ impl SnatUsage {
             if !flow.is_short_service() {
                 self.by_public.entry((flow.port_index, public)).and_replace_entry_with(one_less);
                 if !self.is_mapped(flow.port_index, public) {
-                    self.mapped.entry(flow.port_index).and_replace_entry_with(one_less);
+                    self.mapped
+                        .entry((flow.port_index, PortClass::of(public.port())))
+                        .and_replace_entry_with(one_less);
                 }
             }
             self.by_socket.entry(socket).and_replace_entry_with(|_, mut all| {
@@ -199,7 +200,7 @@ fn source_nat(flow: &Flow) -> Option<(Tuple, SocketAddrV4)> {
 }
 
 fn block(port_index: PortIndex, public: SocketAddrV4) -> BlockKey {
-    (port_index, *public.ip(), public.port() - public.port() % NAT_BLOCK_PORTS)
+    (port_index, *public.ip(), nat_block_of(public.port()).0)
 }
 
 fn all_blocks(port_index: PortIndex) -> RangeInclusive<BlockKey> {

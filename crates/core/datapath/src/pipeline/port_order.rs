@@ -4,12 +4,13 @@
 //! connection's port in TIME_WAIT for a minute or more. UDP and ICMP choose at random, because a
 //! DNS client relies on a port that is hard to guess (RFC 5452).
 //!
-//! Ports are named by their position among the VM's ranges. None of this outlives the process.
+//! Ports are named by their position among the VM's ranges of their class. None of this outlives the process.
 
 use std::{hash::BuildHasher, net::SocketAddrV4};
 
 use foldhash::quality::FixedState;
 use hashbrown::{HashMap, HashSet};
+use meshgate_model::PortClass;
 use meshgate_wire::packet::{FlowKey, protocol};
 
 use crate::{
@@ -47,7 +48,8 @@ pub struct PortOrder {
     hasher: FixedState,
     /// How many random choices have been made.
     draws: u64,
-    cursors: [Cursor; CURSORS],
+    /// Those of the ordinary ports, and then those of the reserved ones.
+    cursors: [Cursor; 2 * CURSORS],
     /// By a hash of the server and the public port: the latest, and those before.
     openings: [HashMap<u32, Opening, FixedState>; 2],
     /// By the same hash: the servers that send to a public port without a flow, perhaps for a socket of the guest's last life.
@@ -108,13 +110,13 @@ impl PortOrder {
     /// The positions to try for a new connection, out of `total`.
     pub fn candidates(
         &self,
-        tuple: FlowKey,
+        (tuple, class): (FlowKey, PortClass),
         total: u32,
         now: Time,
     ) -> impl Iterator<Item = u32> + Clone {
         // A failure leaves `draws` and the cursor as they are, and the next try must look at other ports.
         let random = self.hasher.hash_one((self.draws, tuple.source_port, now.0)) >> 32;
-        let (start, in_turn) = match self.cursor_of(tuple) {
+        let (start, in_turn) = match self.cursor_of((tuple, class)) {
             Some(cursor) => (self.cursors[cursor].next.into(), PROBES_IN_TURN),
             None => (0, 0),
         };
@@ -125,8 +127,13 @@ impl PortOrder {
     }
 
     /// A new connection has taken a port. `position` is called only if it matters which.
-    pub fn took(&mut self, tuple: FlowKey, position: impl FnOnce() -> Option<u32>, now: Time) {
-        let Some(index) = self.cursor_of(tuple) else { return self.draws += 1 };
+    pub fn took(
+        &mut self,
+        call: (FlowKey, PortClass),
+        position: impl FnOnce() -> Option<u32>,
+        now: Time,
+    ) {
+        let Some(index) = self.cursor_of(call) else { return self.draws += 1 };
         let mut cursor = self.cursors[index].at(now);
         cursor.next = position().map_or(cursor.next, |position| position + 1);
         cursor.taken[0] = cursor.taken[0].saturating_add(1);
@@ -135,7 +142,7 @@ impl PortOrder {
 
     pub fn note_step(&mut self, (tuple, public): (FlowKey, SocketAddrV4), step: Step, now: Time) {
         let key = self.key_of(tuple, public);
-        let is_busy = self.recently_taken(tuple, now) >= BUSY;
+        let is_busy = self.recently_taken((tuple, PortClass::of(public.port())), now) >= BUSY;
         let [latest, earlier] = &mut self.openings;
         let most = if is_busy || latest.len() > FEW_OPENINGS { OPENINGS } else { FEW_OPENINGS };
         if latest.len() >= most && !latest.contains_key(&key) {
@@ -182,15 +189,16 @@ impl PortOrder {
         self.hasher.hash_one((tuple.destination, tuple.destination_port, public)) as u32
     }
 
-    /// About how many TCP ports were taken towards this destination in the last 30 s.
-    pub fn recently_taken(&self, tuple: FlowKey, now: Time) -> u32 {
-        let taken = self.cursor_of(tuple).map(|index| self.cursors[index].at(now).taken);
+    /// About how many TCP ports of that class were taken towards this destination in the last 30 s.
+    pub fn recently_taken(&self, call: (FlowKey, PortClass), now: Time) -> u32 {
+        let taken = self.cursor_of(call).map(|index| self.cursors[index].at(now).taken);
         taken.map_or(0, |[current, previous]| current.max(previous).into())
     }
 
-    fn cursor_of(&self, tuple: FlowKey) -> Option<usize> {
+    fn cursor_of(&self, (tuple, class): (FlowKey, PortClass)) -> Option<usize> {
         let destination = (v4(tuple.destination)?.to_bits(), tuple.destination_port);
-        (tuple.protocol == protocol::TCP)
-            .then(|| self.hasher.hash_one(destination) as usize % CURSORS)
+        (tuple.protocol == protocol::TCP).then(|| {
+            class as usize * CURSORS + self.hasher.hash_one(destination) as usize % CURSORS
+        })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The flow table is the evidence, so this outlasts a restart of the agent.
 
-use meshgate_model::{Epoch, NatRange, PortRun};
+use meshgate_model::{Epoch, NatRange, PortClass, PortRun};
 
 use super::effects::{Context, Effect};
 use crate::time::{Millis, Time};
@@ -68,8 +68,13 @@ fn runs(cx: &Context) -> Vec<PortRun> {
         if cx.ranges().any(overlaps) {
             continue;
         }
+        let continues = |run: &PortRun| {
+            run.address == block.address
+                && run.last + 1 == block.first
+                && PortClass::of(run.last) == PortClass::of(block.first)
+        };
         match runs.last_mut() {
-            Some(run) if run.address == block.address && run.last + 1 == block.first => {
+            Some(run) if continues(run) => {
                 run.last = block.last;
             }
             _ => runs.push(block),

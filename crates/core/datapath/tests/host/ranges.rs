@@ -184,31 +184,3 @@ fn a_vm_takes_a_second_address_only_while_its_first_is_full_towards_that_server(
         }
     }
 }
-
-#[test]
-fn a_call_from_a_reserved_port_leaves_from_one_and_no_other_call_does() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    let call = |world: &mut World, port: u16, protocol| {
-        world.last_port = port - 1;
-        world.connect(vm, SERVER, protocol).map(|it| it.response.to)
-    };
-    world.store_down = true;
-    assert_eq!(call(&mut world, 700, TCP), None);
-    world.wait(1_000);
-    assert!(call(&mut world, 700, TCP).unwrap().port() >= 1024, "without the store");
-    world.store_down = false;
-    world.wait(2_000);
-    let home = *call(&mut world, 701, TCP).unwrap().ip();
-    for protocol in [TCP, UDP] {
-        for port in 800..810 {
-            let seen = call(&mut world, port, protocol).unwrap();
-            assert_eq!((*seen.ip(), seen.port() < 1024), (home, port < 808), "{protocol:?} {port}");
-        }
-    }
-    world.wait(200_000);
-    assert!((2_000..2_030).all(|port| call(&mut world, port, UDP).unwrap().port() >= 1024));
-    let other = world.vm(1, "10.0.0.6");
-    world.last_port = 999;
-    assert!(world.connect(other, SERVER, TCP).unwrap().response.to.port() < 1024, "at once");
-}

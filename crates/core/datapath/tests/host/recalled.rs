@@ -225,6 +225,23 @@ fn a_host_that_has_lost_its_state_beside_a_dead_gateway_opens_a_flow_of_datagram
 }
 
 #[test]
+fn a_dns_socket_asks_from_no_second_port_while_a_dead_gateway_may_have_its_first() {
+    const QUERY: &[u8] = b"\x12\x34\x01\0\0\x01\0\0\0\0\0\0\x07example\0\0\x01\0\x01";
+    for gateway in 0..2 {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let query = world.packet(vm, "203.0.113.9:53", Kind::Udp).with_data(QUERY);
+        let (_, first) = world.send(vm, &query).unwrap();
+        world.gateways[gateway].is_dead = true;
+        world.restart(0, Disk::Blank);
+        keep_sending(&mut world, vm);
+        assert!(world.send(vm, &query).is_none_or(|(_, seen)| seen.from == first.from));
+        let another = world.packet(vm, "203.0.113.9:53", Kind::Udp).with_data(QUERY);
+        assert!(world.send(vm, &another).is_none());
+    }
+}
+
+#[test]
 fn a_boot_reserves_no_port_of_a_flow_that_has_expired() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

@@ -5,7 +5,7 @@ use std::{
     net::{IpAddr, Ipv4Addr},
 };
 
-use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
+use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RESERVED_PORTS, RangeState};
 
 use crate::{
     ClaimLimits, Claims, Edit, Error, Guard, PublicSubnet, Tenant,
@@ -209,9 +209,9 @@ pub(crate) fn ports_taken(tenant: &Tenant, router: Id) -> Vec<NatRange> {
 /// Retires all ports of a floating IP that is deleted, because one of the tenant's routers may have the
 /// address at once. Servers still answer the VMs that it has led to.
 pub(crate) fn floating_ip_deleted(edit: &mut Edit<'_>, address: IpAddr) {
-    let (router, state, first, last) =
-        (NO_ROUTER, RangeState::Resting, FIRST_PORT as u16, u16::MAX);
-    let ranges = vec![NatRange { id: Id(0), router, address, first, last, state }];
+    let (router, state) = (NO_ROUTER, RangeState::Resting);
+    let range = |(first, last)| NatRange { id: Id(0), router, address, first, last, state };
+    let ranges = [RESERVED_PORTS.into_inner(), (FIRST_PORT as u16, u16::MAX)].map(range).to_vec();
     // One record for each address, however often it is taken and released.
     if edit.nat_space.of(address).free < Blocks::ALL {
         let earlier = edit.all::<RetiredRanges>().filter(|(_, it)| it.ranges == ranges);

@@ -3,12 +3,12 @@
 use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
-use meshgate_model::{Id, RESERVED_PORTS};
+use meshgate_model::{Id, PortClass, RESERVED_PORTS};
 
-/// Ranges are whole, aligned blocks of this many ports.
-pub(crate) const BLOCK_PORTS: u32 = meshgate_model::NAT_BLOCK_PORTS as u32;
+/// Ordinary ranges are whole, aligned blocks of this many ports.
+pub(crate) const BLOCK_PORTS: u32 = PortClass::Ordinary.block_ports() as u32;
 
-/// Ports below this are in no block: servers treat them as privileged.
+/// The first ordinary port. Servers treat those below as privileged.
 pub(crate) const FIRST_PORT: u32 = 1024;
 
 /// The free blocks that each address keeps for the VMs that are on it, so that they can grow without a second address.
@@ -16,8 +16,7 @@ pub(crate) const GROWTH_BLOCKS: u32 = 128;
 
 const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
 
-/// A VM that needs reserved ports gets this many, so 64 VMs of an address can.
-const RESERVED_RANGE_PORTS: u16 = 8;
+const RESERVED_RANGE_PORTS: u16 = PortClass::Reserved.block_ports();
 const RESERVED_RANGES: usize = 512 / RESERVED_RANGE_PORTS as usize;
 
 /// A router can have a thousand addresses, nearly all full, so nothing here walks them all.
@@ -66,9 +65,13 @@ impl NatSpace {
         let reserved = |port: u16| {
             usize::from(port.saturating_sub(*RESERVED_PORTS.start()) / RESERVED_RANGE_PORTS)
         };
-        let counts = match u32::from(*ports.end()) < FIRST_PORT {
-            true => blocks.reserved.get_mut(reserved(*ports.start())..=reserved(*ports.end())),
-            false => blocks.owners.get_mut(block(*ports.start())..=block(*ports.end())),
+        let counts = match PortClass::of(*ports.end()) {
+            PortClass::Reserved => {
+                blocks.reserved.get_mut(reserved(*ports.start())..=reserved(*ports.end()))
+            }
+            PortClass::Ordinary => {
+                blocks.owners.get_mut(block(*ports.start())..=block(*ports.end()))
+            }
         };
         counts.into_iter().flatten().for_each(|count| *count = count.saturating_add_signed(owners));
         blocks.add_up();
@@ -134,14 +137,18 @@ impl Blocks {
         ports_of(start, count)
     }
 
-    /// The first and last port of each run of free blocks that lie wholly within `ports`.
+    /// The first and last port of each free reserved block, and each run of free ordinary ones, wholly within `ports`.
     pub fn free_within(&self, ports: RangeInclusive<u16>) -> impl Iterator<Item = (u16, u16)> {
         let low = u32::from(*ports.start()).saturating_sub(FIRST_PORT).div_ceil(BLOCK_PORTS);
         let high = (u32::from(*ports.end()) + 1).saturating_sub(FIRST_PORT) / BLOCK_PORTS;
-        self.gaps().filter_map(move |(start, size)| {
+        let ordinary = self.gaps().filter_map(move |(start, size)| {
             let (start, end) = (start.max(low), (start + size).min(high));
             ports_of(start, end.checked_sub(start).filter(|&count| count > 0)?)
-        })
+        });
+        let reserved =
+            (0..RESERVED_RANGES).filter(|&at| self.reserved[at] == 0).map(reserved_ports);
+        let is_within = move |(first, last): &_| ports.contains(first) && ports.contains(last);
+        reserved.filter(is_within).chain(ordinary)
     }
 
     /// The first and last port of each run of blocks that are not free, and of the reserved ports if any of those is taken.

@@ -20,7 +20,10 @@ pub fn check(before: &Tenant, tenant: &Tenant, addresses: &Addresses) {
     check_trunks(tenant);
     check_balancers(tenant);
     check_proxies(tenant);
-    assert_eq!(meshgate_neutron::mending::leftovers(tenant), []);
+    assert_eq!(
+        meshgate_neutron::mending::leftovers(tenant, meshgate_model::Formats::SUPPORTED.newest),
+        []
+    );
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
         assert!(tenant.get::<Group>(object.group).is_some());

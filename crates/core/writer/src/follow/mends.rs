@@ -12,7 +12,7 @@ const STEPS_PER_ROUND: usize = 20_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Mends {
-    /// All tenants are searched after a load, and again once the last older server has gone.
+    /// All tenants are searched after a load, and again when the last older process has gone, or the first has come.
     searched_at: Option<Format>,
     /// Those that are not known to be sound.
     tenants: VecDeque<TenantId>,
@@ -20,7 +20,7 @@ pub(super) struct Mends {
 
 impl Mends {
     pub fn next_round(&mut self, view: &View) -> Vec<TenantId> {
-        if self.searched_at < Some(view.format) {
+        if self.searched_at != Some(view.format) {
             self.searched_at = Some(view.format);
             self.tenants = view.tenants().map(Tenant::id).collect();
         }
@@ -28,8 +28,9 @@ impl Mends {
         while steps.taken() < STEPS_PER_ROUND
             && let Some(id) = self.tenants.pop_front()
         {
-            let is_due =
-                |it: &&Tenant| view.is_unmarked_lender(it) || !mending::leftovers(it).is_empty();
+            let is_due = |it: &&Tenant| {
+                view.is_unmarked_lender(it) || !mending::leftovers(it, view.format).is_empty()
+            };
             due.extend(view.tenant(id).filter(is_due).map(Tenant::id));
         }
         self.tenants.extend(&due);

@@ -289,7 +289,7 @@ impl<'a> Batch<'a> {
                 }
                 let (view, tenant) = (context.view, draft.tenant());
                 let routers = mending::waiting_routers(tenant, |id| view.tenant(id));
-                for id in [routers, mending::leftovers(tenant)].concat() {
+                for id in [routers, mending::leftovers(tenant, view.format)].concat() {
                     // One that is refused, as by a quota, is tried again in the next round.
                     let before = addresses.clone();
                     if draft.attempt(context, addresses, |edit| mending::mend(edit, id)).is_err() {

@@ -19,6 +19,7 @@ mod proxies;
 mod races;
 mod ranges;
 mod releases;
+mod reserved_ports;
 mod restores;
 mod rig;
 mod rotations;

@@ -17,7 +17,7 @@ fn vm_behind_a_router(public: &str) -> (Rig, String, String) {
 }
 
 /// From the host of the active binding, on current config.
-fn term_request(rig: &Rig, vm: &str, life: u32, nonce: u64) -> Work {
+pub fn term_request(rig: &Rig, vm: &str, life: u32, nonce: u64) -> Work {
     let Work::Ranges(host, ask) = request(rig, vm, RangeNeed::Grow { ports: 0 }) else { panic!() };
     let term = Some(TermRequest { replaces: port(rig, vm).term().number, life: Life(life), nonce });
     Work::Ranges(host, RangeRequest { term, ..ask })

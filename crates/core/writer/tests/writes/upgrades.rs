@@ -11,7 +11,7 @@ const NEWEST: Format = Formats::SUPPORTED.newest;
 const OLDEST: Format = Formats::SUPPORTED.oldest;
 const OLD_HOST: &str = AGENTS[0];
 
-fn report(rig: &mut Rig, relay: usize, format: Format, agents: &[&str], came: bool) {
+pub fn report(rig: &mut Rig, relay: usize, format: Format, agents: &[&str], came: bool) {
     let presence = agents.iter().map(|name| (rig.agent(name), came)).collect();
     let progress = Progress { format, presence, ..Progress::default() };
     rig.servers[0].cache.on_progress(relay, &progress, rig.now);

@@ -191,8 +191,11 @@ impl Host {
         let (flows, queues) = (&self.executor.flows, &self.executor.queues);
         let live = flows.live(now);
         let active = || self.executor.ports.iter().filter(|p| p.phase() == Phase::Active);
-        let ranges =
-            active().flat_map(|port| port.config.iter().flat_map(|c| port.snat_pool().ranges(c)));
+        let ranges = active().flat_map(|port| {
+            port.config
+                .iter()
+                .flat_map(|c| port.snat_pool().ranges(c, meshgate_model::PortClass::Ordinary))
+        });
         let nat_ports = ranges.map(|range| SnatPool::size(range) as usize).sum();
         let tenants = || self.executor.config.tenants.values();
         let known_ports = tenants().map(|tenant| tenant.ports.len()).sum();

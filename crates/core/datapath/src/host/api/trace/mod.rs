@@ -173,7 +173,10 @@ impl StageView<'_> {
             log.foreign_refusal(&view, start, &packet.meta(), rejection.reason);
         }
         if let Err(Rejection { follow_up: FollowUp::Grow(router), .. }) = decision
-            && view.pool.ranges(view.port).all(|it| it.router != router)
+            && view
+                .pool
+                .ranges(view.port, meshgate_model::PortClass::Ordinary)
+                .all(|it| it.router != router)
         {
             let detail =
                 "the port has no NAT range on this router yet, so a real packet asks for one";
