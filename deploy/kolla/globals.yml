@@ -19,3 +19,4 @@ nova_libvirt_extra_volumes:
   - /etc/libvirt/hooks:/etc/libvirt/hooks:ro
   - /usr/local/lib/meshgate:/usr/local/lib/meshgate:ro
   - /etc/meshgate:/etc/meshgate:ro
+  - /var/lib/meshgate-host:/var/lib/meshgate-host:ro

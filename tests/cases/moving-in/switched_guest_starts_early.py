@@ -36,6 +36,7 @@ def case() -> tuple[bool, str]:
             raise Incomplete("the agent did not get its config")
         time.sleep(3)
 
+    libvirt.runs_hook = True
     libvirt.virsh("destroy vm")
     cloud.reboot("h0")
     sh(f"rm -f {cloud.nodes['h0'].reports}/*")  # the hook's folder is in memory too

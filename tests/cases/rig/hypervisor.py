@@ -45,7 +45,7 @@ class Libvirt:
             for folder in /run/libvirt /etc/libvirt /var/lib/libvirt; do mount -t tmpfs none $folder; done
             id libvirt-qemu || {{ echo libvirt-qemu:x:64055:64055::/:/bin/false >>/etc/passwd; echo libvirt-qemu:x:64055: >>/etc/group; }}
             for file in qemu.conf libvirtd.conf; do sed 's/$HOST_UUID/{uuid.uuid4()}/' {rig.PROJECT}/tests/openstack/etc/$file >/etc/libvirt/$file; done
-            printf 'NAME={host}\\nAGENT={node.bin}/meshgate-agent\\nRUNS={node.reports}\\n' >/etc/meshgate/meshgate.env
+            printf 'NAME={host}\\nAGENT={node.bin}/meshgate-agent\\nRUNS={node.reports}\\nCONFIG_DIR={node.disk}/data\\n' >/etc/meshgate/meshgate.env
             for hook in qemu daemon; do install -D {rig.PROJECT}/deploy/libvirt/meshgate /etc/libvirt/hooks/$hook.d/meshgate; done
             hostname {host}; echo {node.ip} {host} >{home}/hosts; mount --bind {home}/hosts /etc/hosts
             touch {home}/ready; exec sleep infinity"""
@@ -116,8 +116,10 @@ class Guest:
 
 
 class StandInLibvirt:
-    def __init__(self, _cloud, host):
-        self.host, self.guest = host, None
+    """It runs the hook only if a case sets `runs_hook`, so the others show what the agent does alone."""
+
+    def __init__(self, cloud, host):
+        self.host, self.node, self.guest, self.runs_hook = host, cloud.nodes[host], None, False
         print("with stand-ins for libvirt and QEMU", flush=True)
 
     def restart(self):
@@ -132,6 +134,11 @@ class StandInLibvirt:
             sh(f"ip link add {guest.device} {f'master {guest.bridge}' if guest.bridge else ''} up type veth peer eth0 netns {guest.name}", self.host)
             sh(f"""ip link set eth0 address {guest.port['mac_address']} mtu 1370 up
                 ip addr add {guest.port['fixed_ips'][0]['ip_address']}/24 dev eth0; ip route add default via 192.168.0.1""", guest.name)
+            if self.runs_hook:
+                xml = f"<domain><uuid>{guest.port['device_id']}</uuid><devices><interface><target dev='{guest.device}'/></interface></devices></domain>"
+                folders = f"--runs {self.node.reports} --config-dir {self.node.disk}/data"
+                # It guards the device, and then finds no QEMU to report.
+                sh(f"{self.node.bin}/meshgate-agent hook --name {self.host} {folders} qemu -- {guest.name} started", self.host, stdin=xml, check=False)
 
 
 class StandInGuest(Guest):

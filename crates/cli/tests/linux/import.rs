@@ -84,9 +84,11 @@ fn running_guests_are_switched_over_on_their_own_devices_and_back() {
     meshgate("import --undo");
     cloud.settle();
     eventually("the agents have left only their first filter", || {
-        !cloud.fleet.run("tc qdisc show").contains("clsact")
+        let filters =
+            |it: &Guest| cloud.fleet.run(&format!("tc filter show dev {} egress", it.device()));
+        [first, second].into_iter().all(|it| filters(it).is_empty())
     });
-    on_devices("tc qdisc delete dev TAP ingress; ip link set TAP master br-int");
+    on_devices("tc qdisc delete dev TAP parent ffff:fff1; ip link set TAP master br-int");
     first.exchange(second.address(), second);
 }
 

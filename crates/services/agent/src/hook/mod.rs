@@ -2,8 +2,10 @@
 //!
 //! It names each QEMU process in the guest's live XML, which libvirt passes on to the next process, and
 //! leaves a [`Report`] for the agent. It talks to no agent, so it works while that is down.
+//! For that time it also guards the host from a guest, and a switched guest from its old network.
 
 mod domain;
+mod kernel_filter;
 mod naming;
 
 use std::{
@@ -32,6 +34,10 @@ pub struct HookArgs {
     /// The agent's --runs
     #[arg(long, value_name = "DIR", default_value = runs::DEFAULT_FOLDER)]
     runs: PathBuf,
+
+    /// The agent's --config-dir
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/meshgate-host")]
+    config_dir: PathBuf,
 
     #[command(subcommand)]
     call: Call,
@@ -73,9 +79,15 @@ fn on_operation(
     operation: &str,
     domain: &Domain,
 ) -> anyhow::Result<()> {
+    // This comes before every start of a guest, and before its devices exist.
+    if operation == "prepare"
+        && let Err(error) = kernel_filter::load()
+    {
+        eprintln!("cannot keep {guest} from this host's kernel: {error:#}");
+    }
     // libvirt has just put each device into the bridge that the guest's description names.
     for device in domain.taps.iter().filter(|_| matches!(operation, "started" | "reconnect")) {
-        if let Err(error) = crate::net::keep_switched(&args.runs, device) {
+        if let Err(error) = crate::net::keep_switched(&[&args.runs, &args.config_dir], device) {
             eprintln!("cannot keep {device} from its old network: {error}");
         }
     }

@@ -36,6 +36,8 @@ pub enum Hook {
     Ingress,
     /// The same, beside any filter that the device's operator has there.
     SharedIngress,
+    /// The same, in the kind of qdisc that has room for an egress filter. Changing the kind takes all filters away for a moment.
+    IngressBesideEgress,
     Egress,
 }
 
@@ -53,7 +55,10 @@ pub fn install(
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
         _ => {}
     }
-    kernel.change(filter(ifindex, hook, program), NLM_F_CREATE | NLM_F_REPLACE)
+    kernel.change(
+        Message::NewTrafficFilter(filter(ifindex, hook, program)),
+        NLM_F_CREATE | NLM_F_REPLACE,
+    )
 }
 
 /// The same, but it fails unless there is such a filter already.
@@ -63,7 +68,12 @@ pub fn replace(
     hook: Hook,
     program: &[Instruction],
 ) -> io::Result<()> {
-    kernel.change(filter(ifindex, hook, program), NLM_F_REPLACE)
+    kernel.change(Message::NewTrafficFilter(filter(ifindex, hook, program)), NLM_F_REPLACE)
+}
+
+/// Deletes the filter that [`install`] makes. It fails if there is none.
+pub fn remove(kernel: &Kernel, ifindex: u32, hook: Hook) -> io::Result<()> {
+    kernel.change(Message::DelTrafficFilter(filter(ifindex, hook, &[])), 0)
 }
 
 /// Deletes the qdisc that [`install`] makes for this hook, with its filters. It fails if the device has none, or the other kind.
@@ -74,7 +84,7 @@ pub fn remove_all(kernel: &Kernel, ifindex: u32, hook: Hook) -> io::Result<()> {
 fn qdisc_for(ifindex: u32, hook: Hook) -> TcMessage {
     let kind = match hook {
         Hook::Ingress | Hook::SharedIngress => "ingress",
-        Hook::Egress => "clsact",
+        Hook::IngressBesideEgress | Hook::Egress => "clsact",
     };
     message(ifindex, kind, QDISC, TcHandle::INGRESS)
 }
@@ -106,7 +116,7 @@ pub fn shaped_rate(link: &Link) -> Option<u64> {
     rates.max()
 }
 
-fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> Message {
+fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> TcMessage {
     let instruction = |&(code, if_true, if_false, operand): &Instruction| {
         [&code.to_ne_bytes()[..], &[if_true, if_false], &operand.to_ne_bytes()].concat()
     };
@@ -118,7 +128,7 @@ fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> Message {
     let options = options.map(|(kind, value)| TcOption::Other(DefaultNla::new(kind, value)));
     // The first of these suits an `ingress` qdisc and a `clsact` one alike.
     let minor = match hook {
-        Hook::Ingress | Hook::SharedIngress => TcHandle::MIN_INGRESS,
+        Hook::Ingress | Hook::SharedIngress | Hook::IngressBesideEgress => TcHandle::MIN_INGRESS,
         Hook::Egress => TcHandle::MIN_EGRESS,
     };
     let handle = if matches!(hook, Hook::SharedIngress) { OWN_HANDLE } else { 1 };
@@ -126,7 +136,7 @@ fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> Message {
     // The first priority, for every protocol.
     filter.header.info = 1 << 16 | u32::from(ETH_P_ALL.to_be());
     filter.attributes.push(TcAttribute::Options(options.into()));
-    Message::NewTrafficFilter(filter)
+    filter
 }
 
 fn message(ifindex: u32, kind: &str, handle: TcHandle, parent: TcHandle) -> TcMessage {

@@ -5,24 +5,28 @@
 //! That passes DHCP requests, so those are dropped until the device has an IPv4 address.
 //! A device that passes its frames on, as to a bridge, has no filter. Those [above it](stack) have one instead.
 
+mod news;
 mod stack;
 
 use std::{
     collections::BTreeMap,
     io,
-    sync::mpsc::{self, RecvTimeoutError, Sender},
+    sync::mpsc::{self, Sender, TryRecvError},
     thread,
     time::Duration,
 };
 
-use self::stack::{Addresses, Carries, Layer};
+use self::{
+    news::News,
+    stack::{Addresses, Carries, Layer},
+};
 use super::{
     reverse_path,
     routes::Kernel,
     tc::{self, Hook, Instruction, TC_ACT_SHOT, TC_ACT_UNSPEC},
 };
 
-/// A device that gets an address is cut off for at most this long.
+/// The kernel sends no news of a reload of the host's settings, so the devices are also checked this often.
 const CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// From `linux/filter.h`.
@@ -127,6 +131,7 @@ impl PhysicalFilter {
     pub fn start(device: String) -> io::Result<Self> {
         let (kernel, (_stop, stopped)) = (Kernel::open()?, mpsc::channel());
         let ifindex = meshgate_sys::tun::index(&device).ok_or(io::ErrorKind::NotFound)?;
+        let news = News::follow()?;
         let mut guards = Guards { kernel, ifindex, layers: BTreeMap::new() };
         thread::Builder::new().name("physical-filter".into()).spawn(move || {
             let mut has_failed = false;
@@ -136,7 +141,8 @@ impl PhysicalFilter {
                     tracing::error!(device, %error, "cannot keep this network from the host's kernel; load the modules sch_ingress and cls_bpf");
                 }
                 has_failed = result.is_err();
-                if stopped.recv_timeout(CHECK_GAP) != Err(RecvTimeoutError::Timeout) {
+                news.wait(|index| index == ifindex || guards.layers.contains_key(&index), CHECK_GAP);
+                if stopped.try_recv() != Err(TryRecvError::Empty) {
                     return;
                 }
             }

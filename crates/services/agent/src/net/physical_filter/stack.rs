@@ -1,6 +1,9 @@
 //! The devices by which a physical network's untagged frames can reach the host's kernel.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use netlink_packet_route::{
     AddressFamily, RouteNetlinkMessage as Message,
@@ -11,9 +14,8 @@ use netlink_packet_route::{
 use crate::net::routes::dump;
 
 /// The most telling kind of address that a device has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Addresses {
-    #[default]
     None,
     /// The one that the kernel gives every device while IPv6 is on.
     LinkLocal,
@@ -32,7 +34,7 @@ pub(super) struct Layer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Carries {
     Nothing,
-    /// Each has a MAC of its own.
+    /// None needs the IPv6 that is for this device's MAC. Each has a MAC of its own, or no IPv6 address but a link-local one.
     MacVlans,
     Others,
 }
@@ -49,24 +51,36 @@ struct Link {
 /// A device and all that lie above it, by their indexes. Each comes after one that it gets frames from.
 /// There are none if it is gone.
 pub(super) fn above(ifindex: u32) -> Option<Vec<(u32, Layer)>> {
-    let (links, addresses) = (links()?, addresses()?);
+    Some(layers(ifindex, &links()?, &addresses()?))
+}
+
+fn layers(
+    ifindex: u32,
+    links: &BTreeMap<u32, Link>,
+    all_addresses: &BTreeSet<(u32, Addresses)>,
+) -> Vec<(u32, Layer)> {
     let (mut found, mut layers) = (vec![ifindex], Vec::new());
     while let Some(&index) = found.get(layers.len()) {
         let Some(name) = links.get(&index).map(|it| it.name.clone()) else { break };
-        let addresses = addresses.get(&index).copied().unwrap_or_default();
-        let uppers = uppers(&links, index);
-        let is_macvlan = |it| matches!(links[it].kind, Some(InfoKind::MacVlan | InfoKind::MacVtap));
+        let mut own = all_addresses.range((index, Addresses::None)..=(index, Addresses::Ipv4));
+        let addresses = own.next_back().map_or(Addresses::None, |it| it.1);
+        let uppers = uppers(links, index);
+        let is_macvlan = |&it: &u32| match links[&it].kind {
+            Some(InfoKind::MacVlan | InfoKind::MacVtap) => true,
+            Some(InfoKind::IpVlan) => !all_addresses.contains(&(it, Addresses::Ipv6)),
+            _ => false,
+        };
         let carries = match () {
             () if uppers.is_empty() => Carries::Nothing,
             () if uppers.iter().all(is_macvlan) => Carries::MacVlans,
             () => Carries::Others,
         };
         layers.push((index, Layer { name, addresses, carries }));
-        for upper in uppers.into_iter().chain(side_doors(&links, index)) {
+        for upper in uppers.into_iter().chain(side_doors(links, index)) {
             found.extend((!found.contains(&upper)).then_some(upper));
         }
     }
-    Some(layers)
+    layers
 }
 
 /// Its bridge or bond, and its macvlans and ipvlans. A VRF leaves a frame on the device that it came by.
@@ -121,9 +135,9 @@ fn read(message: LinkMessage) -> Link {
     Link { parent: link.parent.filter(|_| !is_parent_elsewhere), ..link }
 }
 
-fn addresses() -> Option<BTreeMap<u32, Addresses>> {
+fn addresses() -> Option<BTreeSet<(u32, Addresses)>> {
     let is_link_local = |it: &AddressAttribute| matches!(it, AddressAttribute::Address(IpAddr::V6(it)) if it.is_unicast_link_local());
-    let mut all = BTreeMap::<_, Addresses>::new();
+    let mut all = BTreeSet::new();
     dump(Message::GetAddress(Default::default()), |reply| {
         let Message::NewAddress(it) = reply else { return };
         let kind = match it.header.family {
@@ -131,8 +145,27 @@ fn addresses() -> Option<BTreeMap<u32, Addresses>> {
             _ if it.attributes.iter().any(is_link_local) => Addresses::LinkLocal,
             _ => Addresses::Ipv6,
         };
-        let known = all.entry(it.header.index).or_default();
-        *known = kind.max(*known);
+        all.insert((it.header.index, kind));
     })?;
     Some(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bridge_under_an_ipvlan_passes_ipv6_on_only_if_that_has_an_address_of_it() {
+        let links = BTreeMap::from([
+            (1, Link { controller: Some(2), ..Link::default() }),
+            (2, Link { kind: Some(InfoKind::Bridge), ..Link::default() }),
+            (3, Link { kind: Some(InfoKind::IpVlan), parent: Some(2), ..Link::default() }),
+        ]);
+        let carries = |ipv6| {
+            let addresses = [(2, Addresses::LinkLocal), (3, Addresses::Ipv4), (3, ipv6)].into();
+            layers(1, &links, &addresses)[1].1.carries
+        };
+        assert_eq!(carries(Addresses::LinkLocal), Carries::MacVlans);
+        assert_eq!(carries(Addresses::Ipv6), Carries::Others);
+    }
 }

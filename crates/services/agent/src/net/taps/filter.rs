@@ -15,8 +15,8 @@ use std::{
 };
 
 use crate::net::{
-    routes::Kernel,
-    tc::{Hook, Instruction, TC_ACT_SHOT, TC_ACT_UNSPEC, install, remove_all, replace},
+    routes::{Kernel, Link},
+    tc::{self, Hook, Instruction, TC_ACT_SHOT, TC_ACT_UNSPEC},
 };
 
 const DROP: Instruction = (0x06, 0, 0, TC_ACT_SHOT);
@@ -31,7 +31,7 @@ const PACKET_HOST: u32 = 0;
 const NOT_SWITCHED_ON: [Instruction; 4] =
     [(0x20, 0, 0, SKF_AD_PKTTYPE), (0x15, 0, 1, PACKET_HOST), PASS, DROP];
 
-/// What a device's filters drop.
+/// What the filters of an imported port's device drop. No change between the last two takes the ingress filter away.
 #[derive(Clone, Copy)]
 pub(super) enum Guard {
     /// The kernel has its frames again.
@@ -39,63 +39,78 @@ pub(super) enum Guard {
     FromGuest,
     /// That, and what a bridge sends it.
     BothWays,
-    /// As `FromGuest`, if it was guarded both ways.
-    Left,
 }
 
 impl Guard {
     pub fn set(self, kernel: &Kernel, ifindex: u32) -> io::Result<()> {
-        match self {
-            Self::Lifted => return install(kernel, ifindex, Hook::Ingress, &[PASS]),
-            Self::FromGuest => {}
-            Self::BothWays => {
-                // That qdisc has no place for an egress filter. It fails if the device has the other or none.
-                _ = remove_all(kernel, ifindex, Hook::Ingress);
-                install(kernel, ifindex, Hook::Egress, &NOT_SWITCHED_ON)?;
-            }
-            Self::Left if remove_all(kernel, ifindex, Hook::Egress).is_err() => return Ok(()),
-            Self::Left => {}
+        if let Self::Lifted = self {
+            // Neutron's switch may want the other kind of qdisc, or have made one already.
+            _ = tc::remove_all(kernel, ifindex, Hook::Egress);
+            _ = tc::remove(kernel, ifindex, Hook::Ingress);
+            return Ok(());
         }
-        install(kernel, ifindex, Hook::Ingress, &[DROP])
+        // An earlier release may have left the kind of qdisc that has no place for an egress filter.
+        _ = tc::remove_all(kernel, ifindex, Hook::Ingress);
+        tc::install(kernel, ifindex, Hook::IngressBesideEgress, &[DROP])?;
+        match self {
+            Self::BothWays => tc::install(kernel, ifindex, Hook::Egress, &NOT_SWITCHED_ON),
+            _ => tc::remove(kernel, ifindex, Hook::Egress).or(Ok(())),
+        }
     }
 }
 
 /// Whether a device has a filter. If so, that drops from now on.
 pub(super) fn is_on(kernel: &Kernel, ifindex: u32) -> bool {
-    replace(kernel, ifindex, Hook::Ingress, &[DROP]).is_ok()
+    tc::replace(kernel, ifindex, Hook::Ingress, &[DROP]).is_ok()
 }
 
-/// Installs filters from a thread of its own, because netlink can block.
+/// Installs the filters of devices in the agent's own namespace, and counts the failures.
 #[derive(Clone)]
 pub(super) struct Filters {
-    devices: Sender<(String, u32, Guard)>,
+    devices: Sender<(String, u32)>,
     failures: Arc<AtomicU64>,
 }
 
 impl Filters {
     pub fn start() -> io::Result<Self> {
         let (kernel, failures) = (Kernel::open()?, Arc::<AtomicU64>::default());
-        let ((devices, queued), count) =
-            (mpsc::channel::<(String, u32, Guard)>(), failures.clone());
+        let ((devices, queued), count) = (mpsc::channel::<(String, u32)>(), failures.clone());
         thread::Builder::new().name("device-filter".into()).spawn(move || {
-            for (device, ifindex, guard) in queued {
-                // A device that has gone meanwhile needs none.
-                if let Err(error) = guard.set(&kernel, ifindex) && kernel.link(ifindex).is_some() {
-                    count.fetch_add(1, Relaxed);
-                    tracing::error!(device, %error, "cannot keep this VM from the host's kernel; load the modules sch_ingress and cls_bpf, and restart the agent");
-                }
+            for (device, ifindex) in queued {
+                let result = tc::install(&kernel, ifindex, Hook::Ingress, &[DROP]);
+                report(result, &kernel, (&device, ifindex), &count);
             }
         })?;
         Ok(Self { devices, failures })
     }
 
-    /// For a device in the agent's own namespace.
-    pub fn set(&self, device: String, ifindex: u32, guard: Guard) {
-        let _ = self.devices.send((device, ifindex, guard));
+    /// Has a thread of its own do it, because a start with thousands of devices must not wait for netlink.
+    pub fn guard_soon(&self, device: String, ifindex: u32) {
+        let _ = self.devices.send((device, ifindex));
+    }
+
+    /// For an imported port's device, which the caller goes on to judge by its filters.
+    pub fn set(&self, kernel: &Kernel, link: &Link, guard: Guard) {
+        report(guard.set(kernel, link.index), kernel, (&link.name, link.index), &self.failures);
     }
 
     /// How often one could not be installed.
     pub fn failures(&self) -> u64 {
         self.failures.load(Relaxed)
+    }
+}
+
+fn report(
+    result: io::Result<()>,
+    kernel: &Kernel,
+    (device, ifindex): (&str, u32),
+    failures: &AtomicU64,
+) {
+    // A device that has gone meanwhile needs none.
+    if let Err(error) = result
+        && kernel.link(ifindex).is_some()
+    {
+        failures.fetch_add(1, Relaxed);
+        tracing::error!(device, %error, "cannot keep this VM from the host's kernel; load the modules sch_ingress and cls_bpf, and restart the agent");
     }
 }

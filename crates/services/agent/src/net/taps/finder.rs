@@ -39,8 +39,8 @@ pub(super) enum Job {
     Identify(usize, u32),
     /// An imported port's device has changed, or has settled. See [`Search::review`].
     Review { number: usize, ifindex: u32, evidence: Evidence },
-    /// The imported port of the device of this name and interface index has left. It comes after any review of that.
-    Release(String, u32),
+    /// The imported port of the device of this interface index has left. It comes after any review of that.
+    Release(u32),
     /// Events have been lost. It carries how many had been seen.
     Query(Vec<String>, u64),
 }
@@ -93,8 +93,8 @@ impl Finder {
             Job::Review { number, ifindex, evidence } => {
                 Answer::Reviewed { number, side: search.review(ifindex, evidence) }
             }
-            Job::Release(name, ifindex) => {
-                search.release(name, ifindex);
+            Job::Release(ifindex) => {
+                search.release(ifindex);
                 Answer::Released
             }
             Job::Query(names, seen) => {

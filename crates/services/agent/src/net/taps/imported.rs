@@ -8,7 +8,8 @@ use uuid::Uuid;
 use super::{
     Taps,
     finder::Job,
-    switchover::{Evidence, Record, Side},
+    switched::Record,
+    switchover::{Evidence, Side},
 };
 
 /// Neutron's switch takes a new device within this time, if it is going to.
@@ -58,6 +59,11 @@ impl Taps {
         self.review(port, Evidence::Switched);
     }
 
+    /// The store has confirmed the config, so no other port of this host is switched over.
+    pub fn on_confirmed_config(&mut self) {
+        self.switched.forget_others();
+    }
+
     /// Takes the finder's word on an attached device.
     pub(super) fn note_side(&mut self, port: ObjectRef, side: Side, now: Duration) {
         let is_found = self.imported.came.remove(&port).is_some_and(|it| now <= it + AT_ONCE);
@@ -96,7 +102,7 @@ impl Taps {
         self.imported.came.remove(&port);
         self.switched.forget(port, &self.names.of(port));
         if let Some(state) = self.states.get(&port).filter(|it| it.ifindex != 0) {
-            self.finder.ask(Job::Release(self.names.of(port), state.ifindex));
+            self.finder.ask(Job::Release(state.ifindex));
         }
     }
 }

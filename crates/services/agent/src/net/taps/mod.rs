@@ -12,9 +12,10 @@ mod imported;
 mod names;
 mod owners;
 mod search;
+mod switched;
 mod switchover;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,9 +40,10 @@ use self::{
     names::Names,
     owners::Owners,
     search::{Found, Peer, Search, Wanted},
-    switchover::{Evidence, Side, SwitchedPorts},
+    switched::SwitchedPorts,
+    switchover::{Evidence, Side},
 };
-pub use self::{guests::GuestChange, switchover::keep_switched};
+pub use self::{guests::GuestChange, switched::keep_switched};
 use super::{DeviceFile, Source, assignment::home_of, device::RingMaker};
 use crate::{Args, args::TapSide, clock, runs::Reports};
 
@@ -121,7 +123,8 @@ impl Taps {
             has_ever_searched: false,
             events_seen: 0,
             filters,
-            switched: SwitchedPorts::new(&args.runs),
+            switched: SwitchedPorts::start(&args.runs, &args.config_disk().dir, side)
+                .context("cannot start a thread")?,
             imported: imported::Devices::default(),
             has_new_port: false,
             registries: workers.iter().map(Registry::try_clone).collect::<Result<_, _>>()?,
@@ -307,7 +310,7 @@ impl Taps {
 
     /// `None` if the port has no device.
     pub fn state(&self, port: ObjectRef) -> Option<Device> {
-        let is_newly_switched = self.switched.get(port) == Some(switchover::Record::Unsaved);
+        let is_newly_switched = self.switched.get(port) == Some(switched::Record::Unsaved);
         self.states.get(&port).map(|&it| Device { is_newly_switched, ..it })
     }
 

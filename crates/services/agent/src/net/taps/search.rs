@@ -18,7 +18,7 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::{
     alias,
-    filter::{Filters, Guard},
+    filter::{self, Filters, Guard},
     switchover::{Evidence, Side, Switchover},
 };
 use crate::{
@@ -111,10 +111,10 @@ impl Search {
         let link = kernel.link(ifindex)?;
         let side = self.switchover.judge(&kernel, &link, evidence);
         match side {
-            Side::Neutron => self.filters.set(link.name, ifindex, Guard::Lifted),
+            Side::Neutron => self.filters.set(&kernel, &link, Guard::Lifted),
             // The frames of a TAP whose file the agent holds are for the kernel.
             Side::Meshgate if self.side == TapSide::Link || link.is_veth => {
-                self.filters.set(link.name, ifindex, Guard::BothWays)
+                self.filters.set(&kernel, &link, Guard::BothWays)
             }
             Side::Meshgate | Side::Unsettled => {}
         }
@@ -122,8 +122,12 @@ impl Search {
     }
 
     /// Lets a bridge reach a device again.
-    pub fn release(&self, name: String, ifindex: u32) {
-        self.filters.set(name, ifindex, Guard::Left);
+    pub fn release(&self, ifindex: u32) {
+        if let Ok(kernel) = Kernel::open()
+            && let Some(link) = kernel.link(ifindex).filter(|_| filter::is_on(&kernel, ifindex))
+        {
+            self.filters.set(&kernel, &link, Guard::FromGuest);
+        }
     }
 
     fn elsewhere(&mut self, folder: &Path, wanted: &mut Wanted, found: &mut Vec<Found>) {
@@ -169,9 +173,11 @@ impl Search {
                 return true;
             };
             if side == TapSide::Link && is_own_namespace {
-                let guard =
-                    if owner == Some(Side::Meshgate) { Guard::BothWays } else { Guard::FromGuest };
-                self.filters.set(name.clone(), ifindex, guard);
+                match owner {
+                    None => self.filters.guard_soon(name.clone(), ifindex),
+                    Some(Side::Meshgate) => self.filters.set(kernel, &link, Guard::BothWays),
+                    Some(_) => self.filters.set(kernel, &link, Guard::FromGuest),
+                }
             }
             let id = identify(ifindex, side, Some(&link));
             let peer = if side == TapSide::File || link.is_veth {

@@ -4,13 +4,7 @@
 //! a switched guest's into its old one at each start of that guest or of libvirt. So a switch-over is
 //! [saved with the port](meshgate_model::PortDetail::is_switched). Until then, only a mark on its device shows it.
 
-use std::{
-    collections::BTreeMap,
-    fs, io,
-    path::{Path, PathBuf},
-};
-
-use meshgate_model::ObjectRef;
+use std::collections::BTreeMap;
 
 use super::filter;
 use crate::net::routes::{Kernel, Link};
@@ -65,7 +59,8 @@ impl Switchover {
     }
 }
 
-fn take(kernel: &Kernel, link: &Link) {
+/// Marks a device as switched over, and takes it out of its bridge.
+pub(super) fn take(kernel: &Kernel, link: &Link) {
     if link.group != SWITCHED
         && let Err(error) = kernel.set_group(link.index, SWITCHED)
     {
@@ -76,56 +71,4 @@ fn take(kernel: &Kernel, link: &Link) {
     {
         tracing::error!(device = link.name, %error, "it is in its old bridge again; take it out");
     }
-}
-
-/// Whether the store has a port's switch-over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Record {
-    Unsaved,
-    Saved,
-}
-
-/// The switched ports of this host. Each has an empty file among the runs, which tells the hook while the agent is down.
-pub(super) struct SwitchedPorts {
-    records: BTreeMap<ObjectRef, Record>,
-    folder: PathBuf,
-}
-
-impl SwitchedPorts {
-    pub fn new(runs: &Path) -> Self {
-        Self { records: BTreeMap::new(), folder: runs.to_owned() }
-    }
-
-    pub fn get(&self, port: ObjectRef) -> Option<Record> {
-        self.records.get(&port).copied()
-    }
-
-    pub fn set(&mut self, port: ObjectRef, device: &str, record: Record) {
-        if self.records.insert(port, record).is_none()
-            && let Err(error) = fs::write(note_for(&self.folder, device), "")
-        {
-            tracing::warn!(device, %error, "cannot tell libvirt's hook that it is switched over");
-        }
-    }
-
-    /// Also removes a file that an earlier agent has left.
-    pub fn forget(&mut self, port: ObjectRef, device: &str) {
-        self.records.remove(&port);
-        _ = fs::remove_file(note_for(&self.folder, device));
-    }
-}
-
-fn note_for(runs: &Path, device: &str) -> PathBuf {
-    runs.join(format!("{device}.switched"))
-}
-
-/// For libvirt's hook: parts a device from its old network, if the agent has noted that its port is switched over.
-pub fn keep_switched(runs: &Path, device: &str) -> io::Result<()> {
-    if !note_for(runs, device).exists() {
-        return Ok(());
-    }
-    let kernel = Kernel::open()?;
-    let link = kernel.link_named(device).ok_or(io::ErrorKind::NotFound)?;
-    take(&kernel, &link);
-    filter::Guard::BothWays.set(&kernel, link.index)
 }

@@ -26,12 +26,12 @@ use crate::{
     runs::{Name, Origin, Process, Report, ReportedDevice},
 };
 
-fn ip(words: &str) -> bool {
+pub fn ip(words: &str) -> bool {
     Command::new("ip").args(words.split(' ')).output().is_ok_and(|it| it.status.success())
 }
 
 /// Moves this thread into a namespace that ends with it.
-fn enter_namespace(case: &str) -> bool {
+pub fn enter_namespace(case: &str) -> bool {
     let name = format!("meshgate-{}-{case}", process::id());
     let has_entered = ip(&format!("netns add {name}"));
     if has_entered {
@@ -54,6 +54,7 @@ struct Site {
     now: Duration,
     poll: mio::Poll,
     runs: tempfile::TempDir,
+    disk: tempfile::TempDir,
 }
 
 /// A process that holds the TAP, as QEMU does.
@@ -74,10 +75,16 @@ impl Hypervisor {
     }
 }
 
-fn start_agent(runs: &tempfile::TempDir, poll: &mio::Poll) -> (Taps, String) {
+fn start_agent(
+    runs: &tempfile::TempDir,
+    disk: &tempfile::TempDir,
+    poll: &mio::Poll,
+) -> (Taps, String) {
     let flags = "agent --name a --dir d --runtime-dir r --credentials c \
-        --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link --runs";
-    let args = Args::parse_from(flags.split_whitespace().chain(runs.path().to_str()));
+        --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link";
+    let (runs, disk) = (runs.path().to_str().unwrap(), disk.path().to_str().unwrap());
+    let args =
+        Args::parse_from(flags.split_whitespace().chain(["--runs", runs, "--config-dir", disk]));
     let mut taps = Taps::open(&args, TapSide::Link, std::slice::from_ref(poll.registry())).unwrap();
     let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
     taps.set_present(port, true, Duration::ZERO);
@@ -89,9 +96,10 @@ impl Site {
     fn new(case: &str, kind: &str) -> Option<Self> {
         enter_namespace(case).then(|| {
             let (runs, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-            let (taps, name) = start_agent(&runs, &poll);
+            let disk = tempfile::tempdir().unwrap();
+            let (taps, name) = start_agent(&runs, &disk, &poll);
             assert!(ip(&kind.replace("NAME", &name)) && ip(&format!("link set {name} up")));
-            Self { taps, name, now: Duration::ZERO, poll, runs }
+            Self { taps, name, now: Duration::ZERO, poll, runs, disk }
         })
     }
 
@@ -100,7 +108,7 @@ impl Site {
     }
 
     fn restart(&mut self) {
-        self.taps = start_agent(&self.runs, &self.poll).0;
+        self.taps = start_agent(&self.runs, &self.disk, &self.poll).0;
     }
 
     fn start_hypervisor(&self) -> Hypervisor {
@@ -269,6 +277,12 @@ impl Site {
         panic!("it never came to pass that {what}");
     }
 
+    /// Whether the runs and the disk have a note of its switch-over.
+    fn notes(&self) -> [bool; 2] {
+        [&self.runs, &self.disk]
+            .map(|it| it.path().join(format!("{}.switched", self.name)).exists())
+    }
+
     fn is_bridged(&self) -> bool {
         crate::net::routes::Kernel::open().unwrap().link_named(&self.name).unwrap().is_bridged
     }
@@ -316,7 +330,7 @@ fn a_switched_ports_next_device_is_taken_out_of_the_old_bridge_by_the_agent_or_t
         assert!(steps.iter().all(|it| ip(&it.replace("NAME", &name))));
     };
     make_again();
-    keep_switched(site.runs.path(), &name).unwrap();
+    keep_switched(&[site.runs.path()], &name).unwrap();
     assert!(!site.is_bridged());
 
     make_again();
@@ -326,8 +340,9 @@ fn a_switched_ports_next_device_is_taken_out_of_the_old_bridge_by_the_agent_or_t
     assert!(!site.taps.state(port).unwrap().is_newly_switched);
 
     site.taps.set_present(port, false, site.now);
+    site.work_until("its notes are gone", |it| it.notes() == [false; 2]);
     make_again();
-    keep_switched(site.runs.path(), &name).unwrap();
+    keep_switched(&[site.runs.path()], &name).unwrap();
     assert!(site.is_bridged(), "its port has gone back to Neutron");
 }
 
@@ -342,5 +357,46 @@ fn a_device_that_is_in_no_bridge_from_the_start_settles_as_switched_once_its_gue
     let _qemu = site.start_hypervisor();
     site.work_until("it is reported", |it| {
         it.taps.state(port).is_some_and(|it| it.is_newly_switched)
+    });
+}
+
+#[test]
+fn a_switched_device_is_kept_from_its_old_bridge_after_a_reboot_until_a_config_lacks_its_port() {
+    let Some((mut site, port)) = Site::imported("reboot", true) else { return };
+    site.taps.set_imported(port, site.taps.names.id(port), true, site.now);
+    site.work_until("it is noted", |it| it.notes() == [true; 2] && !it.is_bridged());
+    let reboot = |site: &mut Site| {
+        site.taps.detach(port);
+        site.runs = tempfile::tempdir().unwrap();
+        let steps = ["link delete NAME", "tuntap add NAME mode tap", "link set NAME up master old"];
+        assert!(steps.iter().all(|it| ip(&it.replace("NAME", &site.name))));
+    };
+    reboot(&mut site);
+    keep_switched(&[site.runs.path(), site.disk.path()], &site.name).unwrap();
+    assert!(!site.is_bridged(), "the hook came before the agent");
+
+    reboot(&mut site);
+    site.restart();
+    site.work_until("an agent without a config has taken it", |it| !it.is_bridged());
+    assert_eq!(site.notes(), [true; 2]);
+    site.taps.on_confirmed_config();
+    site.work_until("its notes are gone", |it| it.notes() == [false; 2]);
+}
+
+#[test]
+fn no_change_of_an_imported_devices_guard_takes_its_ingress_filter_away() {
+    let Some(site) = Site::with_tap("gapless") else { return };
+    let (kernel, ifindex) = (crate::net::Kernel::open().unwrap(), tun::index(&site.name).unwrap());
+    let watcher = crate::net::Kernel::open().unwrap();
+    filter::Guard::FromGuest.set(&kernel, ifindex).unwrap();
+    std::thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for guard in [filter::Guard::BothWays, filter::Guard::FromGuest].repeat(20) {
+                guard.set(&kernel, ifindex).unwrap();
+            }
+        });
+        while !changes.is_finished() {
+            assert!(filter::is_on(&watcher, ifindex));
+        }
     });
 }

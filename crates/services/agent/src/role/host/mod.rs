@@ -332,7 +332,12 @@ impl Role for HostShell {
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
-        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
+        if let Some(taps) = &mut self.vms.taps {
+            taps.on_timer(now);
+            if self.host.confirmed_at() > 0 {
+                taps.on_confirmed_config();
+            }
+        }
         self.follow_guests(now, uplink);
         self.read_proxy(now, uplink);
         self.vms.proxy.iter_mut().for_each(|it| it.web.read(now));
