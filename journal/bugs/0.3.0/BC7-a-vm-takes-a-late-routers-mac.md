@@ -6,4 +6,4 @@
 - **Fix:** it asks for each router that it does not know, at once and then every 4 s, for as long as it has such a VM. A first hop that is a port's is not asked for.
 - **Test:** `a_host_goes_on_asking_for_a_router_that_is_away_or_whose_subnet_is_new`, and the case BC7.
 - **Cost:** one broadcast in 4 s from each such host, for each subnet whose gateway nobody has.
-- **Remains:** until a router has answered or spoken once, its MAC is [any physical machine's](../../../docs/operating/provider-networks.md#a-vm-poses-as-a-physical-machine).
+- **Remains:** until a router has answered or spoken once, its MAC is [any physical machine's](../../../docs/operating/provider-networks.md#limits).

@@ -184,13 +184,18 @@ pub trait Cloud: Site {
         self.tenants().iter().flat_map(of).collect()
     }
 
-    /// The records of former servers on this network, each with the tenant that stores it.
-    fn former_servers(&self, network: ObjectRef) -> Vec<(TenantId, FormerServer)> {
+    /// The records of former servers on this network, each after its id.
+    fn former_servers(&self, network: ObjectRef) -> Vec<(ObjectRef, FormerServer)> {
         let of = |tenant: &Tenant| -> Vec<_> {
             let all = tenant.all::<FormerServer>().filter(|it| it.1.network == network);
-            all.map(|it| (tenant.id(), it.1.clone())).collect()
+            all.map(|it| (tenant.object_ref(it.0), it.1.clone())).collect()
         };
         self.tenants().iter().flat_map(of).collect()
+    }
+
+    /// Whether [`namers_of_server`](Self::namers_of_server) knows all that was saved before this record.
+    fn has_seen(&self, record: ObjectRef, _of: &FormerServer) -> bool {
+        self.tenant(record.tenant).is_some_and(|it| it.resource(record.id).is_some())
     }
 
     /// The public addresses in this range that some tenant holds. Those that rest are not among them.

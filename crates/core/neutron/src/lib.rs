@@ -43,6 +43,7 @@ pub use cloud::{
 pub(crate) use draft::Guard;
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
+pub use invariants::former_servers;
 pub use resources::{
     endpoints,
     lbaas::proxies::{Fitness, ProxyHost, due as due_proxies, tend as tend_proxies},

@@ -125,9 +125,10 @@ pub(crate) fn note_hosts(port: &mut meshgate_model::Port, mut new: Vec<HostRef>)
 }
 
 impl View {
-    /// Notes in a `backup` what has happened here since: which bridged networks and members it would bring back, and where
-    /// its ports have been. The API servers lift a network's mark once that is safe.
+    /// Notes in a `backup` what has happened here since: which bridged networks, addresses and members it would bring
+    /// back, and where its ports have been. The API servers lift a network's or a port's mark once that is safe.
     pub fn annotate(&self, backup: &mut Snapshot) {
+        self.withhold_ports(backup);
         for (tenant, id, object) in objects(backup) {
             let tenant = self.tenant(tenant);
             match object {

@@ -16,6 +16,7 @@
 //!
 //! Every `now` is the time since any fixed moment, from a clock that never goes back.
 
+mod contested;
 mod erased;
 mod follow;
 mod global;
@@ -28,6 +29,7 @@ mod presence;
 mod proxies;
 mod readiness;
 mod releases;
+mod reservations;
 mod seen;
 mod settings;
 mod shared_catalog;

@@ -1,12 +1,21 @@
 //! Every address in the cloud at which DHCP tells a guest of a server, with the projects that name it.
 
-use std::net::IpAddr;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use imbl::{OrdMap, OrdSet};
+use ipnet::IpNet;
 use meshgate_model::{Change, ObjectRef, TenantId};
 use meshgate_neutron::{
-    Tenant,
-    state::{FormerServer, Namer},
+    Cloud, Tenant, former_servers,
+    state::{FormerServer, Namer, Network, Subnet},
+};
+
+use crate::{
+    Settings, View,
+    releases::{Held, ports_with},
 };
 
 #[derive(Clone, Debug, Default)]
@@ -42,14 +51,70 @@ impl NamedServers {
         self.former.extend(former(change, tenant));
     }
 
+    pub fn has(&self, record: ObjectRef, of: &FormerServer) -> bool {
+        self.former.contains(&(of.network, record))
+    }
+
     pub fn former_on(&self, network: ObjectRef) -> impl Iterator<Item = ObjectRef> {
         let entries = self.former.range((network, ObjectRef::default())..);
         entries.take_while(move |it| it.0 == network).map(|it| it.1)
     }
 
     pub fn namers(&self, address: IpAddr) -> impl Iterator<Item = Namer> {
+        self.within(address.into()).map(|it| it.1)
+    }
+
+    fn within(&self, range: IpNet) -> impl Iterator<Item = (IpAddr, Namer)> {
         let first = Namer { project: TenantId(0), tenant: TenantId(0) };
-        let keys = self.namers.range((address, first)..).map(|it| *it.0);
-        keys.take_while(move |it| it.0 == address).map(|it| it.1)
+        let keys = self.namers.range((range.network(), first)..).map(|it| *it.0);
+        keys.take_while(move |it| range.contains(&it.0))
+    }
+}
+
+impl View {
+    /// The records that earlier releases may have failed to leave, each after the tenant that should store it.
+    /// Nobody knows whether a free address has had a server, so each that is named counts as one.
+    pub(crate) fn unrecorded_servers(&self) -> Vec<(TenantId, FormerServer)> {
+        let (settings, mut found) = (Settings::default(), BTreeMap::new());
+        let cloud = self.as_cloud(&settings);
+        let owners = self.tenants().take_while(|_| !self.has_recorded_servers);
+        for owner in owners.filter(|it| it.has_ties() || it.has_external_networks()) {
+            for (_, Subnet { object, .. }) in owner.all() {
+                let network = owner.object_ref(object.network);
+                let recorded = cloud.former_servers(network).into_iter().map(|it| it.1.address);
+                let recorded = BTreeSet::from_iter(recorded);
+                let named = self.named_servers.within(object.cidr);
+                for (address, namer) in named.filter(|it| !recorded.contains(&it.0)) {
+                    let record = self.presumed(owner, network, address, namer);
+                    let record =
+                        record.filter(|it| former_servers::is_named(&cloud, (it.0, &it.1)));
+                    found.extend(record.map(|it| ((network, address), it)));
+                }
+            }
+        }
+        found.into_values().collect()
+    }
+
+    /// `None` unless the address is free. A public one counts against the quota of the project that names it.
+    fn presumed(
+        &self,
+        owner: &Tenant,
+        network: ObjectRef,
+        address: IpAddr,
+        namer: Namer,
+    ) -> Option<(TenantId, FormerServer)> {
+        let is_external = owner.get::<Network>(network.id)?.external;
+        let (tenant, holder) = match address {
+            IpAddr::V4(public) if is_external => {
+                self.pool.get(public).filter(|it| !it.is_held())?;
+                (namer.project, namer.project)
+            }
+            _ if ports_with(owner, (network.id, Held::Address(address))).next().is_some() => {
+                return None;
+            }
+            _ => (owner.id(), TenantId::FLEET),
+        };
+        self.tenant(tenant)?;
+        Some((tenant, FormerServer { address, network, holder, unknown: Default::default() }))
     }
 }

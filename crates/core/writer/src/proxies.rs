@@ -26,6 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct Proxies {
     by_host: OrdMap<HostId, u32>,
     by_tenant: OrdMap<TenantId, u32>,
+    by_both: OrdMap<(TenantId, HostId), u32>,
     /// They outlast a host's connection, since its proxies do.
     reports: OrdMap<HostId, Arc<[ProxyReport]>>,
     lost: OrdSet<HostId>,
@@ -50,6 +51,7 @@ impl Proxies {
         for host in hosts_in(change, tenant) {
             count_down(&mut self.by_host, host);
             count_down(&mut self.by_tenant, change.tenant);
+            count_down(&mut self.by_both, (change.tenant, host));
         }
     }
 
@@ -58,6 +60,7 @@ impl Proxies {
         for host in hosts_in(change, tenant) {
             *self.by_host.entry(host).or_default() += 1;
             *self.by_tenant.entry(change.tenant).or_default() += 1;
+            *self.by_both.entry((change.tenant, host)).or_default() += 1;
         }
     }
 
@@ -73,16 +76,15 @@ impl View {
             self.tenant(TenantId::FLEET).into_iter().flat_map(|it| it.find(Key::TakesProxies));
         let describe = |(id, object): (Id, &Object)| {
             let (id, Object::Host(host)) = (HostId::from(id), object) else { return None };
-            let count =
-                |it: Option<&Tenant>| it.map_or(0, |it| it.ids(Key::ProxyOn(id)).count() as u32);
-            let stored = edited.and_then(|it| self.tenant(it.id()));
+            let own = edited.map_or(0, |it| it.ids(Key::ProxyOn(id)).count() as u32);
+            let indexed = edited.and_then(|it| self.proxies.by_both.get(&(it.id(), id)));
             let all = self.proxies.by_host.get(&id).copied().unwrap_or_default();
             Some(ProxyHost {
                 host: HostRef { id, tunnel: host.tunnel },
                 name: host.name.clone(),
                 zone: host.zone.clone(),
                 capacity: host.proxies,
-                load: (all + count(edited)).saturating_sub(count(stored)),
+                load: all - indexed.unwrap_or(&0) + own,
                 fitness: self.proxy_fitness(id),
             })
         };

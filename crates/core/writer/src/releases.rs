@@ -25,6 +25,12 @@ pub(crate) enum Held {
 }
 
 impl Held {
+    /// The tenant in whose name a port that is stored in `tenant` has it.
+    pub fn holder(self, port: &meshgate_model::Port, tenant: TenantId) -> TenantId {
+        let own = port.project().guest().unwrap_or(tenant);
+        if let Self::Address(address) = self { port.holder_of(address, own) } else { own }
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let segment = (text == Self::Segment.to_string()).then_some(Self::Segment);
         segment.or(text.parse().ok().map(Self::Address)).or(text.parse().ok().map(Self::Mac))
@@ -165,10 +171,7 @@ pub(crate) fn given_up(
             // Its network may be shared at any moment.
             (_, false) => true,
         };
-        let project = match (held, guest.unwrap_or(tenant.id())) {
-            (Held::Address(address), own) => port.holder_of(address, own),
-            (_, own) => own,
-        };
+        let project = held.holder(port, tenant.id());
         let key = ReleaseKey::new(held, tenant.object_ref(port.network), project);
         is_needed.then(|| (key, Release { at, hosts: hosts.clone(), is_public, segment }))
     };
@@ -185,8 +188,26 @@ fn subnet_of<'a>(
     if let Some(ip) = port.fixed_ips.iter().find(|it| it.address == address) {
         return Some(&tenant.get::<Subnet>(ip.subnet)?.object);
     }
-    let subnets = tenant.find::<Subnet>(Key::Names(port.network, Kind::Subnet));
-    subnets.map(|it| &it.1.object).find(|it| it.cidr.contains(&address))
+    Some(&tenant.get::<Subnet>(subnet_with(tenant, port.network, address)?)?.object)
+}
+
+pub(crate) fn subnet_with(tenant: &Tenant, network: Id, address: IpAddr) -> Option<Id> {
+    Some(tenant.subnet_within(network, address.into())?.0)
+}
+
+/// The ports that have it as a fixed IP, or as their own MAC.
+pub(crate) fn ports_with(
+    tenant: &Tenant,
+    (network, held): (Id, Held),
+) -> impl Iterator<Item = (Id, &Port)> {
+    let key = match held {
+        Held::Address(it) => {
+            subnet_with(tenant, network, it).map(|subnet| Key::Address(subnet, it))
+        }
+        Held::Mac(mac) => Some(Key::Mac(network, mac)),
+        Held::Segment => None,
+    };
+    key.into_iter().flat_map(|key| tenant.find(key))
 }
 
 /// What `old` has and `new` lacks.

@@ -4,7 +4,7 @@ mod schema;
 
 use anyhow::Result;
 use meshgate_model::{Record, Snapshot, decode_stored};
-use meshgate_neutron::ranges::ports_needing_fifth_format;
+use meshgate_neutron::{Resource, ranges::ports_needing_fifth_format};
 use meshgate_schema::Message;
 use meshgate_store::{Store, StoreArgs};
 use meshgate_writer::View;
@@ -67,6 +67,13 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(found.is_empty())
 }
 
+const AWAITS_HOST: &str = "a way to end it. It ends once every host has caught up, or is retired";
+
+fn awaits_host(resource: &Resource) -> bool {
+    matches!(resource, Resource::Reservation(_))
+        || matches!(resource, Resource::Port(port) if port.is_withheld)
+}
+
 fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
     let own = Schema::parse(include_str!("../../../../../docs/schema.proto"));
     let old = Schema::parse(match release {
@@ -93,7 +100,8 @@ fn obstacles(snapshot: &Snapshot, release: Release) -> Result<Vec<Obstacle>> {
                 continue;
             };
             let reason = refused("NeutronResource", meta)
-                .or_else(|| refused("ModelRecord", &record.encode()));
+                .or_else(|| refused("ModelRecord", &record.encode()))
+                .or_else(|| awaits_host(resource).then(|| AWAITS_HOST.into()));
             add(format!("{:?}", resource.kind()), tenant.uuid(*id).to_string(), reason);
         }
         for id in ports_needing_fifth_format(tenant).filter(|_| release == Release::Fourth) {

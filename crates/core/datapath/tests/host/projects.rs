@@ -21,6 +21,12 @@ pub fn admit_only_the_group(world: &mut World) {
     });
 }
 
+/// An unbound port of that project, which has the address in both IP versions if the network has.
+pub fn reserve_for(world: &mut World, project: Option<TenantId>, address: &str) {
+    let port = world.vm_of(project, 0, address);
+    world.edit(|cloud| cloud.port(port).binding = None);
+}
+
 /// Who gets a datagram from a VM's own addresses.
 pub fn send(world: &mut World, vm: ObjectRef, mac: Mac, to: &str) -> Vec<ObjectRef> {
     let from = format!("{}:9", world.cloud.address(vm));
@@ -152,19 +158,20 @@ fn a_pair_with_a_bound_ports_mac_gets_only_the_frames_for_its_own_address() {
 }
 
 #[test]
-fn a_question_from_an_address_that_is_not_free_reaches_no_other_guest() {
+fn a_question_from_an_address_that_is_not_its_projects_reaches_no_other_guest() {
     let mut world = World::dual_stack();
     let (red, green) =
         (world.open_vm_of(RED, 0, "10.0.0.5"), world.open_vm_of(GREEN, 1, "10.0.0.6"));
     world.vm_of(RED, 2, "10.0.0.7");
     reserve(&mut world, "10.0.0.100", "198.19.0.9");
+    reserve_for(&mut world, GREEN, "10.0.0.99");
     let mac = world.mac(green);
-    for (address, is_free) in [("10.0.0.1", false), ("10.0.0.7", false), ("10.0.0.99", true)] {
+    for (address, is_its_own) in [("10.0.0.1", false), ("10.0.0.7", false), ("10.0.0.99", true)] {
         let [from, target] = [address, "10.0.0.254"].map(ip);
         let [from6, target6] = [from, target].map(|it| ipv6_for(it).to_string().parse().unwrap());
         let arp = services::arp_request((mac, from), target).to_vec();
         for frame in [arp, ndp::solicitation((mac, from6), target6)] {
-            assert_eq!(world.emit(green, &frame) == [red], is_free, "{address}");
+            assert_eq!(world.emit(green, &frame) == [red], is_its_own, "{address}");
         }
     }
     assert_eq!(
@@ -193,6 +200,7 @@ fn a_unicast_for_an_unknown_mac_is_flooded_only_within_its_project() {
     let mut world = World::new();
     let client = world.vm_of(RED, 0, "10.0.0.5");
     let green = world.open_vm_of(GREEN, 1, "10.0.0.6");
+    reserve_for(&mut world, GREEN, "10.0.0.200");
     assert_eq!(send(&mut world, client, NESTED_MAC, "10.0.0.200"), []);
     // The other project's guest is asked instead, and then gets what is for its own address.
     assert_eq!(answer_arp(&mut world, green, "10.0.0.200", NESTED_MAC), 1);
@@ -259,4 +267,33 @@ fn a_networks_owner_poses_as_no_guest_to_its_neighbours_on_the_subnet() {
         let frame = udp_frame((world.mac(owners), world.mac(red)), from, "10.0.0.6:9", b"");
         assert_eq!(world.emit(owners, &frame) == [red], passes, "{from}");
     }
+}
+
+#[test]
+fn a_guest_project_announces_only_what_it_has_reserved() {
+    for (project, may) in [(BLUE, true), (GREEN, false)] {
+        let mut world = World::new();
+        let (client, vm) =
+            (world.vm_of(project, 0, "10.0.0.5"), world.vm_of(project, 1, "10.0.0.6"));
+        world.add_pair(vm, "10.0.0.0/24", None);
+        let mac = world.mac(vm);
+        announce(&mut world, vm, "10.0.0.100", mac);
+        assert_eq!(world.ask(client, "10.0.0.100"), may.then_some(mac));
+        reserve_for(&mut world, project, "10.0.0.101");
+        announce(&mut world, vm, "10.0.0.101", mac);
+        assert_eq!(world.ask(client, "10.0.0.101"), Some(mac));
+    }
+}
+
+#[test]
+fn a_pairs_address_stays_in_its_project_while_its_port_is_down() {
+    let mut world = World::new();
+    let (client, owners) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let former = world.vm_of(GREEN, 2, "10.0.0.7");
+    world.add_pair(former, "10.0.0.100/32", None);
+    world.add_pair(owners, "10.0.0.0/24", None);
+    world.edit(|cloud| cloud.port(former).up = false);
+    let mac = world.mac(owners);
+    announce(&mut world, owners, "10.0.0.100", mac);
+    assert_eq!(world.ask(client, "10.0.0.100"), None);
 }

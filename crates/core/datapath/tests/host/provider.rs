@@ -7,7 +7,11 @@ use meshgate_model::{Mac, Object, ObjectRef};
 use meshgate_testkit::{ethernet_frame, ipv6_for};
 use meshgate_wire::packet::{Arp, Ip};
 
-use crate::{projects::send, virtual_ips::answer_arp, world::*};
+use crate::{
+    projects::{reserve_for, send},
+    virtual_ips::answer_arp,
+    world::*,
+};
 
 const VIP: &str = "10.0.0.100";
 const VIRTUAL_MAC: Mac = Mac([0, 0, 0x5e, 0, 1, 7]);
@@ -163,6 +167,7 @@ fn a_guest_with_an_opaque_link_local_address_reaches_a_physical_dhcpv6_server() 
 fn a_port_without_port_security_takes_nothing_of_another_project_or_the_router_on_the_wire() {
     let (mut world, red, _) = red_and_green();
     let green = world.open_vm_of(GREEN, 2, "10.0.0.7");
+    reserve_for(&mut world, GREEN, "10.0.0.99");
     let (mac, other) = (world.mac(green), world.mac(red));
     world.emit_on_wire(&icmpv6_frame((MACHINE, OPAQUE), &[&[134], &[0; 15]]));
     let announcement = |address, mac| services::arp_announcement(ip(address), mac).to_vec();
@@ -190,6 +195,7 @@ fn a_host_asks_for_the_routers_mac_before_a_guest_project_can_take_it() {
     world.edit(|cloud| cloud.port(green).port_security = false);
     let mut questions = world.wire.iter().filter_map(|it| Arp::parse(&it.1[14..]).ok());
     let question = questions.find(|it| it.target_ip == ip("10.0.0.1"));
+    reserve_for(&mut world, GREEN, "10.0.0.99");
     let theft = services::arp_announcement(ip("10.0.0.99"), MACHINE);
     world.emit(green, &theft);
     question.map(|it| world.emit_on_wire(&services::arp_reply(&it, MACHINE)));
@@ -209,6 +215,7 @@ fn a_host_goes_on_asking_for_a_router_that_is_away_or_whose_subnet_is_new() {
     asked(&mut world, 60_000);
     let [question] = asked(&mut world, 4_000)[..] else { panic!() };
     world.emit_on_wire(&services::arp_reply(&question, MACHINE));
+    reserve_for(&mut world, GREEN, "10.0.0.99");
     world.emit(green, &services::arp_announcement(ip("10.0.0.99"), MACHINE));
     assert!(asked(&mut world, 60_000).is_empty());
 
@@ -224,9 +231,7 @@ fn a_guest_project_takes_no_physical_machines_address() {
     let green = world.open_vm_of(GREEN, 2, "10.0.0.7");
     world.emit_on_wire(&services::arp_announcement(ip("10.0.0.99"), MACHINE));
     world.emit(green, &services::arp_announcement(ip("10.0.0.99"), NESTED_MAC));
-    meshgate_testkit::expect_failure("a-vm-poses-as-a-physical-machine", || {
-        assert_eq!(world.told_mac(red, "10.0.0.99"), None)
-    });
+    assert_eq!(world.told_mac(red, "10.0.0.99"), None);
 }
 
 #[test]
@@ -283,6 +288,7 @@ fn a_port_without_port_security_gets_only_the_unicast_for_macs_behind_it() {
     let (mut world, red, _) = red_and_green();
     let [idle, outer] =
         [(GREEN, "10.0.0.7"), (RED, "10.0.0.8")].map(|it| world.open_vm_of(it.0, 0, it.1));
+    reserve_for(&mut world, RED, "10.0.0.200");
     assert_eq!(send(&mut world, red, MACHINE, "10.0.0.1"), []);
     assert_eq!((world.wire.len(), world.frames_at(idle).count()), (1, 0));
     let frame = udp_frame((MACHINE, NESTED_MAC), "10.0.0.1:9", "10.0.0.200:9", b"");

@@ -172,7 +172,7 @@ fn of_port(
     give: &mut impl FnMut(Column, &[u8]),
 ) {
     let host = if port.active.host.is_empty() { &port.failed_host } else { &port.active.host };
-    give(Column::IsUp, &[port.object.up.into()]);
+    give(Column::IsUp, &[port.is_set_up().into()]);
     give(Column::Mac, &port.object.mac.0);
     give(Column::DeviceId, port.device_id.as_bytes());
     give(Column::DeviceOwner, port.device_owner.as_bytes());

@@ -93,7 +93,8 @@ impl Judge<'_, '_> {
             Some(old) => {
                 let (had, mut gained) = (announceable(old), announceable(new));
                 gained.retain(|it| !had.contains(it));
-                may_take_contested_floating_ip(self.edit, new, &gained)
+                now.up && !old.object.up && has_contested_address(self.edit, new)
+                    || may_take_contested_floating_ip(self.edit, new, &gained)
                     || (has_new_address || !gained.is_empty()) && self.has_contested_way_out(new)
             }
         }

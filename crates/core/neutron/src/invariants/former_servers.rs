@@ -1,20 +1,18 @@
 //! Keeps the address of a deleted server from other projects while a subnet or a port of *another tenant* names it.
 //!
-//! What names it there cannot note who had it, as in [`servers`](super::servers). So whoever gives the address up leaves
-//! a [`FormerServer`]. That holds only while the address is named, so no change of another tenant has to delete it.
+//! What names it there cannot note who had it, as in `servers.rs`. So whoever gives an address up leaves
+//! a [`FormerServer`], since its server may not have seen the naming yet. One that has [seen](Cloud::has_seen) the record
+//! has every earlier naming too. The record then holds only while the address is named, and upkeep deletes it after that.
 
 use std::net::IpAddr;
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 
 use crate::{
-    Edit, Guard, Resource, Tenant,
+    Cloud, Edit, Guard, Resource, Tenant,
     resources::public,
     state::{FormerServer, Key, Kind, Namer, Network},
 };
-
-/// Each new record looks at so many before it, and deletes those that keep nothing any more.
-const MAX_SWEPT: usize = 16;
 
 pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
     if old.is_none() && edit.count(Kind::FormerServer) == 0 {
@@ -27,14 +25,25 @@ pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) {
         Vec::from_iter(own.map(|it| it.0)).into_iter().for_each(|id| edit.remove(id));
     }
     for lost in before.into_iter().filter(|it| !now.contains(it)) {
-        if is_named(edit, (edit.id(), &lost), |_| true) {
-            let recent = edit.all::<FormerServer>().rev().take(MAX_SWEPT);
-            let void = recent.filter(|it| !is_named(edit, (edit.id(), it.1), |_| true));
-            Vec::from_iter(void.map(|it| it.0)).into_iter().for_each(|id| edit.remove(id));
-            let id = edit.take_id();
-            edit.put(id, lost);
-        }
+        record(edit, lost);
     }
+}
+
+/// Saves a record, in place of an equal one.
+pub fn record(edit: &mut Edit<'_>, server: FormerServer) {
+    let all = edit.find::<FormerServer>(Key::FormerServer(server.address));
+    // That one may have been seen, and so lack a later naming.
+    let equal = Vec::from_iter(all.filter(|it| *it.1 == server).map(|it| it.0));
+    equal.into_iter().for_each(|id| edit.remove(id));
+    let id = edit.take_id();
+    edit.put(id, server);
+}
+
+/// A tenant's records that keep nothing any more.
+pub fn void<'a>(cloud: &'a dyn Cloud, tenant: &'a Tenant) -> impl Iterator<Item = Id> {
+    let all = tenant.all::<FormerServer>();
+    all.filter(|&(id, it)| !may_be_named(cloud, (tenant.object_ref(id), it), |_| true))
+        .map(|it| it.0)
 }
 
 /// The addresses at which a resource could be a server, as the records that they would leave.
@@ -60,14 +69,26 @@ fn held(tenant: &Tenant, resource: Option<&Resource>) -> Vec<FormerServer> {
     }
 }
 
-/// Whether one of the projects that `counts` still names the server of a record, which `tenant` stores.
-fn is_named(
-    edit: &Edit<'_>,
+/// Whether any project names the server of a record, which `tenant` stores.
+pub fn is_named(cloud: &dyn Cloud, record: (TenantId, &FormerServer)) -> bool {
+    is_named_by(cloud, record, |_| true)
+}
+
+fn may_be_named(
+    cloud: &dyn Cloud,
+    (record, server): (ObjectRef, &FormerServer),
+    counts: impl Fn(TenantId) -> bool,
+) -> bool {
+    !cloud.has_seen(record, server) || is_named_by(cloud, (record.tenant, server), counts)
+}
+
+fn is_named_by(
+    cloud: &dyn Cloud,
     (tenant, server): (TenantId, &FormerServer),
     counts: impl Fn(TenantId) -> bool,
 ) -> bool {
-    let namers = edit.others(Guard::Needless).namers_of_server(server.address);
-    let owner = (!namers.is_empty()).then(|| edit.tenant(server.network.tenant, Guard::Needless));
+    let namers = cloud.namers_of_server(server.address);
+    let owner = (!namers.is_empty()).then(|| cloud.tenant(server.network.tenant));
     let Some(owner) = owner.flatten().filter(|it| it.get::<Network>(server.network.id).is_some())
     else {
         return false;
@@ -83,8 +104,8 @@ fn is_named(
     elsewhere.filter(|it| counts(it.project)).any(relies)
 }
 
-fn keeps(edit: &Edit<'_>, record: (TenantId, &FormerServer), from: TenantId) -> bool {
-    record.1.holder != from && is_named(edit, record, |it| it != from)
+fn keeps(edit: &Edit<'_>, record: (ObjectRef, &FormerServer), from: TenantId) -> bool {
+    record.1.holder != from && may_be_named(edit.others(Guard::Needless), record, |it| it != from)
 }
 
 /// Whether an address of one of this tenant's networks is kept from a project.
@@ -92,21 +113,24 @@ pub(crate) fn is_kept(edit: &Edit<'_>, network: Id, address: IpAddr, from: Tenan
     if edit.count(Kind::FormerServer) == 0 {
         return false;
     }
-    let all = edit.find::<FormerServer>(Key::FormerServer(address)).map(|it| it.1);
-    all.filter(|it| it.network == edit.object_ref(network))
-        .any(|it| keeps(edit, (edit.id(), it), from))
+    let all = edit.find::<FormerServer>(Key::FormerServer(address));
+    all.filter(|it| it.1.network == edit.object_ref(network))
+        .any(|(id, it)| keeps(edit, (edit.object_ref(id), it), from))
 }
 
 /// The addresses of an external network that are kept from a project. A released address rests for longer than its
 /// record takes to reach every server.
 pub(crate) fn kept_public(edit: &Edit<'_>, network: ObjectRef, from: TenantId) -> Vec<IpAddr> {
     let all = edit.others(Guard::Needless).former_servers(network).into_iter();
-    all.filter(|(tenant, it)| keeps(edit, (*tenant, it), from)).map(|it| it.1.address).collect()
+    all.filter(|(record, it)| keeps(edit, (*record, it), from)).map(|it| it.1.address).collect()
 }
 
 /// The former floating IPs that the project of `home` keeps. They count against its quota.
 pub(crate) fn kept_by(edit: &Edit<'_>, home: &Tenant) -> Vec<IpAddr> {
     let all = home.all::<FormerServer>();
     let public = all.map(|it| it.1).filter(|it| it.network.tenant != home.id());
-    public.filter(|it| is_named(edit, (home.id(), it), |_| true)).map(|it| it.address).collect()
+    public
+        .filter(|it| is_named(edit.others(Guard::Needless), (home.id(), it)))
+        .map(|it| it.address)
+        .collect()
 }

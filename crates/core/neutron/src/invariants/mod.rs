@@ -6,7 +6,7 @@
 
 mod contested;
 pub(crate) mod external_users;
-pub(crate) mod former_servers;
+pub mod former_servers;
 mod former_subnets;
 mod ports;
 mod revisions;

@@ -320,7 +320,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
 fn show_port(view: View<'_>, id: Id) -> Option<Value> {
     let port = view.tenant.get::<Port>(id)?;
     Some(json!({
-        "admin_state_up": port.object.up,
+        "admin_state_up": port.is_set_up(),
         "device_id": port.device_id,
         "device_owner": port.device_owner,
         "mac_address": port.object.mac.to_string(),

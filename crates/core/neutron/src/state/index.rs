@@ -34,6 +34,14 @@ pub enum Key {
     AbsentServer(IpAddr),
     /// The records of a server that had this address.
     FormerServer(IpAddr),
+    /// The reservation of this address on this network.
+    ReservesAddress(Id, IpAddr),
+    /// The same for a MAC.
+    ReservesMac(Id, Mac),
+    /// The ports on this network that [may announce](Port::may_announce), by the tenant of their project.
+    Announces(Id, model::TenantId),
+    /// The [withheld](Port::is_withheld) ports.
+    Withheld,
     /// The port with this MAC on this network.
     Mac(Id, Mac),
     /// The interface of this router that has this address.
@@ -174,6 +182,11 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
 
         Resource::Port(port) => {
             keys.push(Key::Tap(port.common.imported.map_or(id.tap_number(), model::tap_number)));
+            let project = port.object.project().guest().unwrap_or(id.tenant);
+            keys.extend(
+                port.may_announce().then_some(Key::Announces(port.object.network, project)),
+            );
+            keys.extend(port.is_withheld.then_some(Key::Withheld));
             port_keys(port, &mut keys);
         }
         Resource::Router(router) => {
@@ -242,6 +255,10 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         }
         Resource::LogCopy(log) => keys.extend(log.object.group.map(names)),
         Resource::FormerServer(it) => keys.push(Key::FormerServer(it.address)),
+        Resource::Reservation(it) => keys.push(match it.object.fixed_ips.first() {
+            Some(ip) => Key::ReservesAddress(it.object.network, ip.address),
+            None => Key::ReservesMac(it.object.network, it.object.mac),
+        }),
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)
@@ -273,6 +290,12 @@ fn nat_ports(range: &model::NatRange) -> Key {
 }
 
 impl Port {
+    /// Whether its guest may take an address or a MAC that is not its port's own.
+    pub fn may_announce(&self) -> bool {
+        let object = &self.object;
+        object.router.is_none() && !(object.port_security && object.address_pairs.is_empty())
+    }
+
     /// The single addresses that its pairs name, and those that its guest has announced.
     pub fn paired(&self) -> BTreeSet<IpAddr> {
         let pairs = self.object.address_pairs.iter().map(|it| it.cidr);

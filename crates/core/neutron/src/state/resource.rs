@@ -31,6 +31,9 @@ macro_rules! column {
     (sent_as_rule, $variant:ident, $($rest:tt)*) => {
         column!(sent, Rule, $($rest)*)
     };
+    (sent_as_port, $variant:ident, $($rest:tt)*) => {
+        column!(sent, Port, $($rest)*)
+    };
     (sent_as_log, $variant:ident, $($rest:tt)*) => {
         column!(sent, Log, $($rest)*)
     };
@@ -202,6 +205,7 @@ resources! {
     #[schema(63)] PacketRateRule(super::PacketRateRule): shown, unsent, None;
     #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
     #[schema(65)] FormerServer(super::FormerServer): hidden, unsent, None;
+    #[schema(66)] Reservation(Reservation): hidden, sent_as_port, None;
     #[schema(1070, must_understand)] Log(Log): shown, sent, Some(("log", 1_000));
     #[schema(1071, must_understand)] LogCopy(LogCopy): hidden, sent_as_log, None;
     #[schema(1072, must_understand)] AddressGroup(AddressGroup): shown, sent, Some(("address_group", 100));

@@ -20,7 +20,7 @@ pub struct NamedServer {
     pub holder: Option<TenantId>,
 }
 
-/// An address that was given up while a subnet or a port of another tenant named it as a server's.
+/// An address that was given up, and that a subnet or a port of another tenant may name as a server's.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct FormerServer {
     /// The address.

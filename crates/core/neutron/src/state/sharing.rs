@@ -270,3 +270,15 @@ impl Tenant {
             && [EVERYONE, project].iter().any(|it| self.policy(resource, access, it).is_some())
     }
 }
+
+/// A released address or MAC that a host may still deliver. Hosts take it for an unbound port of the project that had
+/// it, and so let no other project's guest announce it.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub struct Reservation {
+    /// What hosts are sent. It reserves its one fixed IP, or else its MAC.
+    #[schema(skip)]
+    pub object: meshgate_model::Port,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}

@@ -92,7 +92,7 @@ impl Tenant {
     }
 
     /// A subnet of a network or a subnet pool that shares an address with `range`.
-    pub(crate) fn subnet_within(&self, parent: Id, range: IpNet) -> Option<(Id, &Subnet)> {
+    pub fn subnet_within(&self, parent: Id, range: IpNet) -> Option<(Id, &Subnet)> {
         self.overlapping(range, |address| Key::SubnetAt(parent, address), |_, id| Some(id))
     }
 

@@ -307,6 +307,10 @@ pub struct Port {
     /// The addresses in a guest project's DHCP options that were not that project's own when it named them.
     #[schema(66)]
     pub others_servers: Vec<super::NamedServer>,
+    /// Its tenant has it up, and hosts are told that it is down: a restore has brought it back while a host may
+    /// deliver its address to another project.
+    #[schema(67)]
+    pub is_withheld: bool,
     /// Its `binding:vnic_type`, unless that is `normal`. Such a port's bindings are only names: to hosts it is unbound.
     #[schema(1001, must_understand)]
     pub hardware: Option<Hardware>,
@@ -345,6 +349,11 @@ impl Port {
     /// It was bound or brought up in this version, and is `DOWN` until its host has that.
     pub fn place(&mut self, version: Version) {
         (self.placed_at, self.detail_mut().placement) = (version, version);
+    }
+
+    /// Its `admin_state_up`.
+    pub fn is_set_up(&self) -> bool {
+        self.object.up || self.is_withheld
     }
 }
 

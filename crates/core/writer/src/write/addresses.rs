@@ -50,7 +50,7 @@ pub(super) struct Addresses<'a> {
     edits: OrdMap<Ipv4Addr, Claim>,
     prefixes: Prefixes<'a>,
     /// The view's, with `released`.
-    releases: Releases,
+    pub releases: Releases,
     released: Releases,
     /// Something was withheld only for hosts that are connected, and so will have confirmed in a moment.
     pub awaits_host: Cell<bool>,

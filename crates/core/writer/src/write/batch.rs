@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
 use meshgate_neutron::{
-    Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port,
+    Draft, Error, Resource, Response, Tenant, former_servers, mending, ranges, rebind, state::Port,
 };
 
 use super::{
@@ -18,7 +18,7 @@ use crate::{
     follow::upgrades::Upgrade,
     global::{Fact, GlobalKey, SavedReply},
     nova::saved::{self, SavedKey},
-    releases,
+    releases, reservations,
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
@@ -28,6 +28,9 @@ const FULL_BYTES: usize = 1 << 20;
 
 /// About the most that one round of a tenant's upkeep writes.
 const UPKEEP_RECORDS: usize = 1024;
+
+/// The same for the records that keep addresses. Each deleted port can leave several, and they are tiny.
+const ADDRESS_RECORDS: usize = 4 * UPKEEP_RECORDS;
 
 /// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
 const MAX_SAVED_REPLY_BYTES: usize = 32 << 20;
@@ -158,6 +161,8 @@ impl<'a> Batch<'a> {
             self.events.extend(self.draft.written(touched).filter_map(event));
         }
         self.addresses.note_releases(&self.draft, touched);
+        let (tenant, written) = (self.draft.tenant(), self.draft.written(touched));
+        self.reserve(reservations::outdated_by(tenant, &self.addresses.releases, written));
         let written = &self.draft.touched()[touched..];
         let facts = self.addresses.facts.get_mut();
         facts.add_placements((&self.base, self.draft.tenant()), written);
@@ -178,6 +183,44 @@ impl<'a> Batch<'a> {
         }
         self.saved_replies.extend(saved_reply);
         Decision::Made(response)
+    }
+
+    /// Mends the reservations of these items. Upkeep sees to those that are too many.
+    fn reserve(&mut self, items: BTreeSet<reservations::Item>) {
+        if items.is_empty() {
+            return;
+        }
+        let releases = self.addresses.releases.clone();
+        // No rule concerns a reservation, so nothing refuses this.
+        let _ = self.draft.attempt(&self.context, &mut self.addresses, |edit| {
+            let items = items.into_iter().take(ADDRESS_RECORDS);
+            items.for_each(|it| reservations::mend(edit, &releases, it));
+            Ok(())
+        });
+    }
+
+    fn keep_addresses(&mut self) {
+        let Self { context, draft, addresses, .. } = self;
+        let (view, id) = (context.view, draft.tenant().id());
+        for (id, port) in view.wrongly_withheld(draft.tenant(), draft.version()) {
+            let _ = draft.attempt(context, addresses, |edit| {
+                edit.put(id, port);
+                Ok(())
+            });
+        }
+        let void =
+            Vec::from_iter(former_servers::void(context, draft.tenant()).take(ADDRESS_RECORDS));
+        let unrecorded = view.unrecorded_servers().into_iter().filter(|it| it.0 == id);
+        let _ = draft.attempt(context, addresses, |edit| {
+            void.into_iter().for_each(|it| edit.remove(it));
+            unrecorded.take(ADDRESS_RECORDS).for_each(|it| former_servers::record(edit, it.1));
+            Ok(())
+        });
+        let (tenant, releases) = (draft.tenant(), &addresses.releases);
+        let items = reservations::reserved(tenant).chain(reservations::released(id, releases));
+        let wrong = items.filter(|&it| reservations::is_wrong(tenant, releases, it));
+        let wrong = wrong.take(ADDRESS_RECORDS).collect();
+        self.reserve(wrong);
     }
 
     /// Adds `work` if it succeeds, for a batch that will not be saved.
@@ -305,6 +348,10 @@ impl<'a> Batch<'a> {
                 }
                 .map(|()| Response::empty(204))
             }
+            Work::KeepAddresses(_) => {
+                self.keep_addresses();
+                Ok(Response::empty(204))
+            }
             Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {
                 keys::rotate(edit, context.view, *from);
                 Ok(Response::empty(204))
@@ -359,6 +406,7 @@ impl<'a> Batch<'a> {
         let written = addresses.finish(&mut transaction);
         if id == TenantId::FLEET && base.head().version == Version::ZERO {
             transaction.globals.push(GlobalKey::Upgrade.holding(Some(&Upgrade::default())));
+            transaction.globals.push(GlobalKey::RecordedServers.holding(Some(&true)));
         }
         if !saved_replies.is_empty() {
             transaction

@@ -57,6 +57,8 @@ pub enum Work {
     Rebind(TenantId),
     /// [Mends](meshgate_neutron::mending) the records that are not as they should be.
     Mend(TenantId),
+    /// Makes and deletes the records that keep a released address from other projects, and withholds contested ports.
+    KeepAddresses(TenantId),
     /// Replaces load balancers' proxies that are on unfit hosts, and adds those that they lack.
     TendProxies(TenantId),
     /// Ends a port's prepared move of this generation, as the hosts say that it went.
@@ -95,6 +97,7 @@ impl Work {
             Self::Reclaim(tenant)
             | Self::Rebind(tenant)
             | Self::Mend(tenant)
+            | Self::KeepAddresses(tenant)
             | Self::TendProxies(tenant)
             | Self::Refresh(tenant, _)
             | Self::Rotate(tenant, _)

@@ -376,6 +376,7 @@ impl<T> WriteQueue<T> {
                     Work::Reclaim(_)
                         | Work::Rebind(_)
                         | Work::Mend(_)
+                        | Work::KeepAddresses(_)
                         | Work::TendProxies(_)
                         | Work::Refresh(..)
                         | Work::EndMove(..)

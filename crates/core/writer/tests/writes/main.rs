@@ -6,6 +6,7 @@ mod addresses;
 mod contention;
 mod device_names;
 mod hold_down;
+mod kept_addresses;
 mod limits;
 mod lists;
 mod mending;

@@ -12,13 +12,13 @@ use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::shared};
 
-fn tenant(rig: &mut Rig, project: &str) -> Tenant {
+pub fn tenant(rig: &mut Rig, project: &str) -> Tenant {
     rig.feed(0);
     rig.servers[0].cache.view().tenant(TenantId::of_project(project)).unwrap().clone()
 }
 
 /// Stores records that no request could, and starts the server again.
-fn damage(rig: &mut Rig, project: &str, records: Vec<(Id, Option<Resource>)>) {
+pub fn damage(rig: &mut Rig, project: &str, records: Vec<(Id, Option<Resource>)>) {
     let (old, basis) = (tenant(rig, project), rig.store.revision);
     let head = Head { version: old.head().version.next(basis.epoch()), ..old.head().clone() };
     let records = records.into_iter().map(|(id, it)| (id, it.map(|it| it.to_record()))).collect();

@@ -148,3 +148,20 @@ fn an_import_brings_policies_takes_a_proxys_address_and_can_delete_it_all() {
     run(&mut rig, json!([7, 6, 5, 4].map(|n| json!({"delete": id(n)}))));
     assert_eq!(loads(&mut rig, 0), [0, 0]);
 }
+
+#[test]
+fn writes_that_the_feed_has_yet_to_bring_count_against_a_hosts_capacity() {
+    let mut rig = marked();
+    let (network, _) = rig.routed_network("red");
+    let listener = json!({"protocol": "HTTP", "protocol_port": 80, "insert_headers": {"X-Forwarded-For": "true"}});
+    let body = json!({"loadbalancer": {"vip_network_id": network, "listeners": [listener]}});
+    rig.feed(0);
+    for _ in 0..4 {
+        rig.submit(0, write("red", "POST", "lbaas/loadbalancers", body.clone(), None));
+        for _ in 0..3 {
+            let steps = rig.poll(0);
+            rig.execute(0, steps);
+        }
+    }
+    assert_eq!(loads(&mut rig, 0), [2, 2]);
+}

@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::post, store::Store};
 
-const BOTH: [&str; 2] = ["host-0", "host-1"];
+pub const BOTH: [&str; 2] = ["host-0", "host-1"];
 /// The VMs are on `host-0`.
-const OTHER: [&str; 1] = ["host-1"];
+pub const OTHER: [&str; 1] = ["host-1"];
 
 /// A second passes, in which the gateways and these hosts apply everything.
-fn hear(rig: &mut Rig, hosts: &[&str]) {
+pub fn hear(rig: &mut Rig, hosts: &[&str]) {
     hear_with(rig, hosts, "cable");
 }
 
@@ -23,7 +23,7 @@ fn hear_with(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
 }
 
 /// The same, without the upkeep that follows.
-fn report(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
+pub fn report(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
     rig.feed(0);
     let (at, mut devices) = (rig.store.revision, Devices::default());
     devices.physical_networks = vec![(physical_network.to_owned(), "eth1".to_owned())].into();
@@ -41,24 +41,24 @@ fn report(rig: &mut Rig, hosts: &[&str], physical_network: &str) {
     rig.pass(1000);
 }
 
-fn start() -> Rig {
+pub fn start() -> Rig {
     let mut rig = Rig::with_hold_down("198.18.0.0/24", std::time::Duration::from_secs(6));
     hear(&mut rig, &BOTH);
     rig
 }
 
-fn run(rig: &mut Rig, write: Write) -> (u16, Value) {
+pub fn run(rig: &mut Rig, write: Write) -> (u16, Value) {
     let write = rig.prepare(0, write);
     let response = rig.run(0, write).response;
     (response.status, member(&response.body))
 }
 
-fn delete(rig: &mut Rig, kind: &str, it: &Value) {
+pub fn delete(rig: &mut Rig, kind: &str, it: &Value) {
     let path = format!("{kind}s/{}", it["id"].as_str().unwrap());
     assert_eq!(run(rig, write("admin", "DELETE", &path, Value::Null, None)).0, 204);
 }
 
-fn port(project: &str, network: &str, address: Option<&Value>) -> Write {
+pub fn port(project: &str, network: &str, address: Option<&Value>) -> Write {
     let mut port = json!({"project_id": project, "network_id": network});
     match address {
         Some(address) => port["fixed_ips"] = json!([{"ip_address": address}]),
@@ -68,26 +68,26 @@ fn port(project: &str, network: &str, address: Option<&Value>) -> Write {
 }
 
 /// Makes a VM, and returns it with its address.
-fn vm(rig: &mut Rig, project: &str, network: &str) -> (Value, Value) {
+pub fn vm(rig: &mut Rig, project: &str, network: &str) -> (Value, Value) {
     let (status, made) = run(rig, port(project, network, None));
     assert_eq!(status, 201, "{made}");
     let address = made["fixed_ips"][0]["ip_address"].clone();
     (made, address)
 }
 
-fn released(rig: &mut Rig, project: &str, network: &str) -> Value {
+pub fn released(rig: &mut Rig, project: &str, network: &str) -> Value {
     let (made, address) = vm(rig, project, network);
     delete(rig, "port", &made);
     address
 }
 
-fn shared(rig: &mut Rig, mut subnet: Value) -> (String, String) {
+pub fn shared(rig: &mut Rig, mut subnet: Value) -> (String, String) {
     let network = rig.create("admin", "network", json!({"shared": true}));
     subnet["network_id"] = json!(network);
     (network, rig.create("admin", "subnet", subnet))
 }
 
-fn private() -> Value {
+pub fn private() -> Value {
     json!({"cidr": "10.0.0.0/24", "ip_version": 4})
 }
 
@@ -386,7 +386,7 @@ fn client(rig: &mut Rig, (project, network): (&str, &str), (name, value): (&str,
 }
 
 /// The addresses that a project gets until the network has no more. Its ports are then deleted.
-fn drain(rig: &mut Rig, project: &str, network: &str) -> Vec<Value> {
+pub fn drain(rig: &mut Rig, project: &str, network: &str) -> Vec<Value> {
     let next = || Some(run(rig, port(project, network, None))).filter(|it| it.0 == 201);
     let ports = Vec::from_iter(std::iter::from_fn(next).map(|it| it.1));
     ports.iter().for_each(|it| delete(rig, "port", it));
@@ -394,7 +394,7 @@ fn drain(rig: &mut Rig, project: &str, network: &str) -> Vec<Value> {
     ports.iter().map(|it| it["fixed_ips"][0]["ip_address"].clone()).collect()
 }
 
-fn small(cidr: &str) -> Value {
+pub fn small(cidr: &str) -> Value {
     json!({"cidr": cidr, "ip_version": if cidr.contains(':') { 6 } else { 4 }})
 }
 
@@ -480,7 +480,7 @@ fn an_address_that_a_guest_names_on_another_owners_network_is_given_out_last() {
 }
 
 /// Gives a project a network of its own, whose subnet names a server.
-fn name_at_home(rig: &mut Rig, project: &str, server: &Value) -> Value {
+pub fn name_at_home(rig: &mut Rig, project: &str, server: &Value) -> Value {
     let network = rig.create(project, "network", json!({}));
     let subnet = json!({"network_id": network, "cidr": "10.1.0.0/29", "ip_version": 4,
         "dns_nameservers": [server]});
@@ -675,7 +675,7 @@ fn a_host_that_knows_that_a_vm_has_left_it_withholds_nothing() {
 }
 
 /// As `meshgate restore` does it over a store that has lost nothing.
-fn restore(rig: &mut Rig, backup: &Store) {
+pub fn restore(rig: &mut Rig, backup: &Store) {
     begin_restore(rig, backup);
     (0..9).for_each(|_| hear(rig, &OTHER));
 }
@@ -931,7 +931,7 @@ fn a_wiped_store_gives_no_forgotten_guests_address_away() {
     }
 }
 
-fn put(kind: &str, it: &Value, changes: Value) -> Write {
+pub fn put(kind: &str, it: &Value, changes: Value) -> Write {
     let path = format!("{kind}s/{}", it["id"].as_str().unwrap());
     write("admin", "PUT", &path, json!({kind: changes}), None)
 }

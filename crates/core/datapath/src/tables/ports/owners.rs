@@ -2,7 +2,7 @@
 //!
 //! The order is the same for both: a bound port's own, the highest claim, the oldest pair, and what has been learnt.
 //! Routers come before all of those. What a port reserves, bound or not, goes only to ports of its own project,
-//! and to those that have [borrowed](meshgate_model::Port::borrowed) it.
+//! and to those that have [borrowed](meshgate_model::Port::borrowed) it. A subnet's free addresses are the owner's.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -12,9 +12,28 @@ use meshgate_model::{Id, Mac, Project, Subnet};
 use super::{PortEntry, Ports};
 use crate::slab::Slot;
 
-/// The IPv4 subnets of external networks, by network and first address.
+/// The subnets whose addresses the API hands out.
 #[derive(Debug, Default)]
-pub(super) struct ExternalSubnets(BTreeMap<(Id, IpAddr), (IpNet, Id)>);
+pub(super) struct Allocated {
+    /// By network and first address.
+    ranges: BTreeMap<(Id, IpAddr), Range>,
+    keys: BTreeMap<Id, (Id, IpAddr)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Range {
+    subnet: Id,
+    cidr: IpNet,
+    /// It is an IPv4 subnet of an external network.
+    is_external: bool,
+}
+
+impl Allocated {
+    fn with(&self, network: Id, address: IpAddr) -> Option<&Range> {
+        let (key, range) = self.ranges.range(..=(network, address)).next_back()?;
+        (key.0 == network && range.cidr.contains(&address)).then_some(range)
+    }
+}
 
 impl Ports {
     /// Who has an address, and at which MAC. A pair as wide as the subnet or wider is there to
@@ -81,11 +100,14 @@ impl Ports {
     }
 
     /// The project that an address is kept for: that of the port whose fixed IP it is, or else of the oldest pair for just that.
+    /// The pair of a port that is down or unbound comes last. A host that has yet to hear of that still delivers to it.
     pub fn project_of(&self, network: Id, address: IpAddr) -> Option<Project> {
         let by_pair = || {
-            self.get(
-                self.pairs.with_address(network, address, below_exact(address), |_, _| true)?.0,
-            )
+            let live = self.pairs.with_address(network, address, below_exact(address), |_, _| true);
+            let mut all = self
+                .by_exact_pair
+                .range((network, address, Id(0))..=(network, address, Id(u64::MAX)));
+            self.get(live.map(|it| it.0).or_else(|| Some(all.next()?.2))?)
         };
         self.reserving(network, address).or_else(by_pair).map(PortEntry::project)
     }
@@ -109,12 +131,18 @@ impl Ports {
             && extras().is_none_or(|it| !it.borrowed.contains(&address))
     }
 
-    /// Whether an address may go to that port. On an external network, one that no port reserves
-    /// may be a router's or a floating IP of any tenant.
+    /// Whether an address may go to that port. On an external network, one that no port reserves may be a router's or a
+    /// floating IP of any tenant. On any other, the API may just have given a free one to any project.
     pub fn may_hold(&self, port: PortEntry, address: IpAddr) -> bool {
         let network = port.network();
         !self.is_anothers(port, address)
-            && (!self.is_external(network, address) || self.reserving(network, address).is_some())
+            && match self.allocated.with(network, address) {
+                Some(Range { is_external: true, .. }) => self.reserving(network, address).is_some(),
+                Some(_) if port.project() != Project::Owner => {
+                    self.project_of(network, address).is_some()
+                }
+                _ => true,
+            }
     }
 
     /// Whether a port may send from a MAC: its own, a pair's, or without port security any that is free for its project.
@@ -152,15 +180,23 @@ impl Ports {
 
     /// Whether an IPv4 address is in a subnet of that network, and the network is external.
     pub fn is_external(&self, network: Id, address: IpAddr) -> bool {
-        let before = self.external.0.range(..=(network, address)).next_back();
-        before.is_some_and(|(key, (cidr, _))| key.0 == network && cidr.contains(&address))
+        self.allocated.with(network, address).is_some_and(|it| it.is_external)
     }
 
     /// Call it for each subnet that is written or deleted.
     pub fn follow_subnet(&mut self, id: Id, subnet: Option<&Subnet>) {
-        self.external.0.retain(|_, it| it.1 != id);
-        let subnet = subnet.filter(|it| it.public_pools.is_some() && it.cidr.addr().is_ipv4());
-        self.external.0.extend(subnet.map(|it| ((it.network, it.cidr.network()), (it.cidr, id))));
+        let Allocated { ranges, keys } = &mut self.allocated;
+        // One update may make a subnet again before it deletes the old one.
+        if let Some(key) =
+            keys.remove(&id).filter(|it| ranges.get(it).is_some_and(|it| it.subnet == id))
+        {
+            ranges.remove(&key);
+        }
+        let Some(subnet) = subnet.filter(|it| !it.is_automatic()) else { return };
+        let (key, cidr) = ((subnet.network, subnet.cidr.network()), subnet.cidr);
+        let is_external = subnet.public_pools.is_some() && cidr.addr().is_ipv4();
+        ranges.insert(key, Range { subnet: id, cidr, is_external });
+        keys.insert(id, key);
     }
 }
 

@@ -168,8 +168,9 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 
 fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    let was_up = port.object.up;
-    fields.assign("admin_state_up", &mut port.object.up, Field::boolean)?;
+    let (was_up, mut up) = (port.object.up, port.is_set_up());
+    fields.assign("admin_state_up", &mut up, Field::boolean)?;
+    (port.object.up, port.is_withheld) = (up && !port.is_withheld, up && port.is_withheld);
     if port.object.up && !was_up {
         port.place(edit.version());
     }
@@ -313,7 +314,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
     let fixed_ips = (object.fixed_ips.iter())
         .map(|ip| json!({"subnet_id": view.tenant.uuid(ip.subnet), "ip_address": ip.address}));
     let mut shown = json!({
-        "admin_state_up": object.up,
+        "admin_state_up": port.is_set_up(),
         "allowed_address_pairs": security::show_pairs(port),
         "binding:vnic_type": hardware::name(port.hardware),
         "device_id": port.device_id,
