@@ -176,11 +176,12 @@ fn last_move(plan: &Plan, vm: VmIx, now: Time) -> Option<(u32, Time)> {
     })
 }
 
-/// Three hosts are cut off until 9 s, and catch up a second later. Until then, the established
+/// Three hosts have this kind of fault until 9 s, and catch up a second later. Until then, the established
 /// connections of VMs that moved to them hang. If `one_never_recovers`, that goes for good for a
 /// connection whose late retransmission fell in that second.
-fn move_to_cut_off_hosts(one_never_recovers: bool) -> Stats {
-    let event = "[[event]]\nat_s = 1\nkind = 'cut'\ntarget = 'hosts'\ncount = 3\nfor_s = 7";
+fn move_to_lagging_hosts(kind: &str, one_never_recovers: bool) -> Stats {
+    let event =
+        &format!("[[event]]\nat_s = 1\nkind = '{kind}'\ntarget = 'hosts'\ncount = 3\nfor_s = 7");
     // Any other change could legitimately cut the connection.
     let only_moves = [
         "churn.vm_boots_per_s=0",
@@ -216,8 +217,13 @@ fn move_to_cut_off_hosts(one_never_recovers: bool) -> Stats {
 
 #[test]
 fn a_host_that_is_catching_up_excuses_one_drop_and_not_a_dead_connection() {
-    assert_eq!(move_to_cut_off_hosts(false).violations, Default::default());
-    assert_eq!(found(&move_to_cut_off_hosts(true)), [BrokenConnections]);
+    assert_eq!(move_to_lagging_hosts("pause", false).violations, Default::default());
+    assert_eq!(found(&move_to_lagging_hosts("pause", true)), [BrokenConnections]);
+}
+
+#[test]
+fn a_host_that_is_cut_off_from_the_relays_may_not_lag_for_the_whole_cut() {
+    assert_eq!(found(&move_to_lagging_hosts("cut", false)), [BrokenConnections]);
 }
 
 fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Stats {
