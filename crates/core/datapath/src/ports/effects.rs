@@ -84,6 +84,8 @@ pub struct HostParts<'a> {
     pub now: Time,
     /// The machine's clock. Unlike the host's own, it runs on while the agent is paused or down.
     pub uptime: Time,
+    /// When the agent last started or woke from a pause.
+    pub woke_at: Time,
 }
 
 /// What a port has in the rollback guard, and what goes with that.
@@ -190,8 +192,9 @@ impl<'a> Context<'a> {
         }
     }
 
+    /// It changes with a pause too, through which a copy's flows have aged, and these have not. Its low 17 bits never change.
     pub fn sync_epoch(&self) -> u64 {
-        self.records.sync_epoch
+        self.records.sync_epoch.wrapping_add(self.host.woke_at.0 << 17)
     }
 
     /// Makes every host that is copying from this one fetch all the flows again. Flows that have

@@ -120,6 +120,68 @@ fn a_late_answer_to_a_caller_whose_flow_was_evicted_leaves_by_no_other_port() {
 }
 
 #[test]
+fn a_restart_or_a_move_does_not_forget_that_a_full_table_has_replaced_a_callers_flow() {
+    let mut world = World::new();
+    shrink_table(&mut world, 0, 1_024);
+    let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.vm(1, "10.0.0.7");
+    forward(&mut world, vm, 5060);
+    let call = world.packet(Party::Outside, CALLED, Kind::Udp);
+    let answer = world.send(Party::Outside, &call).unwrap().1.reply(Kind::Udp);
+    assert_eq!(world.send(vm, &answer).unwrap().1.from, call.to);
+    let crowd = Vec::from_iter(std::iter::from_fn(|| world.connect(other, "10.0.0.7:80", TCP)));
+    crowd.iter().for_each(|it| world.close(it));
+    world.wait(5_000);
+    assert_eq!(world.send(vm, &answer), None, "its flow was replaced");
+
+    world.restart(0, Disk::Kept);
+    assert_eq!(world.send(vm, &answer), None, "after a restart");
+    for host in [1, 2] {
+        world.move_to(vm, host);
+        assert_eq!(world.send(vm, &answer), None, "after a move to host {host}");
+    }
+    world.wait(200_000);
+    assert_eq!(world.send(vm, &answer).unwrap().1.from, SocketAddrV4::new(ip(PUBLIC), 5000));
+}
+
+#[test]
+fn datagrams_that_found_no_room_at_a_move_go_on_by_their_ports_once_there_is_some() {
+    let mut world = World::new();
+    shrink_table(&mut world, 1, 1_024);
+    let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let all = Vec::from_iter((0..500).map(|_| world.connect(vm, SERVER, UDP).unwrap()));
+    let crowd = Vec::from_iter((0..600).map(|_| world.connect(other, SERVER, TCP).unwrap()));
+    assert!(all.iter().all(|it| world.works(it)));
+    world.move_to(vm, 1);
+    world.wait(2_000);
+    assert!(all.iter().any(|it| world.is_dead(it)));
+    crowd.iter().for_each(|it| world.close(it));
+    world.wait(20_000);
+    world.arrived.clear();
+    assert!(all.iter().all(|it| world.works(it)));
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+}
+
+#[test]
+fn a_pause_of_the_old_host_does_not_age_the_flows_that_were_copied_ahead() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let all = Vec::from_iter((0..20).map(|_| world.connect(vm, SERVER, UDP).unwrap()));
+    world.wait(2_000);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].pause();
+    world.wait(200_000);
+    world.hosts[0].resume(world.now);
+    world.wait(3_000);
+    world.cloud.runs_on.insert(vm, 1);
+    world.send_rarp(vm);
+    world.wait(100);
+    world.arrived.clear();
+    assert!(all.iter().all(|it| world.client_speaks(it)));
+}
+
+#[test]
 fn flows_that_have_expired_take_no_room_from_a_vm_that_moves_in() {
     assert!(keeps_its_flows_beside_a_crowd(200_000));
 }

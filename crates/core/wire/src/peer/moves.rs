@@ -75,6 +75,9 @@ pub struct Holding {
     /// No listener's limit has kept room for the flows of its port's earlier hosts, which the asker may be.
     #[schema(10)]
     pub is_uncounted: bool,
+    /// Until then, by the clock of the chunk's cursor, the guest may answer a datagram whose translation was removed for room.
+    #[schema(11)]
+    pub replaced_until: Time,
 }
 
 /// The binding under which a host has had a table without a name.
@@ -98,8 +101,8 @@ impl Stay {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct Cursor {
-    /// A random number, unrelated to the store's epoch. It changes whenever that host restarts or
-    /// takes in flows, after which it must send them all.
+    /// A random number, unrelated to the store's epoch. It changes whenever that host restarts, wakes
+    /// from a pause or takes in flows, after which it must send them all.
     #[schema(1)]
     pub sync_epoch: u64,
     /// By that host's clock.

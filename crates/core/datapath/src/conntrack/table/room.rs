@@ -118,6 +118,7 @@ impl FlowTable {
     /// Whether a flow that a peer has opened to the port may have been replaced by another's, while its VM can still answer it.
     pub fn may_have_replaced(&self, port_index: PortIndex, now: Time) -> bool {
         self.usage.get(port_index.as_usize()).is_some_and(|it| now <= it.crowded_until)
+            || now <= self.guard.replaced_until(port_index)
     }
 
     pub fn has_room_for_import(&self, port_index: PortIndex) -> bool {
@@ -172,11 +173,10 @@ impl FlowTable {
 
     /// Removes a live flow.
     fn replace(&mut self, found @ Found { flow, .. }: Found) {
-        self.remove(found);
         if flow.is_translated_datagram() {
-            let usage = &mut self.usage[flow.port_index.as_usize()];
-            usage.crowded_until = usage.crowded_until.max(flow.expiry());
+            self.guard.note_replaced(flow.port_index, flow.expiry());
         }
+        self.remove(found);
     }
 
     /// The port's first flow from `hand` on, going round to its first if need be.
@@ -211,7 +211,7 @@ impl FlowTable {
                 let is_stale_syn =
                     flow.protocol() == protocol::TCP && now >= flow.changed + STALE_SYN;
                 if opener == Side::Peer || is_stale_syn {
-                    self.remove(found);
+                    self.replace(found);
                 }
                 return Ok(());
             }

@@ -91,6 +91,7 @@ impl Executor {
             turns: &mut self.turns,
             now: self.now,
             uptime,
+            woke_at: self.waking.at,
         };
         let mut is_removed = false;
         let (review, has_claims) =

@@ -42,6 +42,7 @@ pub fn answer_pull(pull: &Pull, (is_outdated, is_in_doubt): (bool, bool), cx: &m
         frozen_for,
         is_outdated,
         is_uncounted: cx.ownership().is_uncounted,
+        replaced_until: cx.host.flows.guard.replaced_until(cx.index),
         ..Holding::default()
     };
     let latest = cx.ownership().table.map(|table| (cx.index, table));
@@ -207,6 +208,7 @@ mod tests {
             }),
             is_outdated: true,
             is_uncounted: true,
+            replaced_until: Time(1 << 39),
         };
         let changed = |second| {
             let flow = Flow::unpack(&Packed { first: [0; 8], second });

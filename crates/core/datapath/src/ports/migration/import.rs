@@ -1,18 +1,22 @@
 //! The new host's side of a move: whom to ask for what, and what to do with the answers.
 
 use meshgate_model::{Binding, Generation, HostId, HostRef};
-use meshgate_wire::peer::{Chunk, Handover, Message, Stay, Wants};
+use meshgate_wire::{
+    packet::protocol,
+    peer::{Chunk, Handover, Message, Stay, Wants},
+};
 
 use super::{
     Switchover,
-    overflow::Overflow,
     source::{Ask, SLOW_RETRY, Source},
 };
 use crate::{
     Counter,
-    conntrack::{ESTABLISHED_IDLE, NatTable, Parent, RunTag, UNNAMED},
+    conntrack::{ESTABLISHED_IDLE, Flow, NatKind, NatTable, Parent, RunTag, State, UNNAMED},
     ports::{
         effects::{Context, Effect},
+        overflow::Overflow,
+        recovery::recall,
         runs::{handover, uncounted},
     },
     time::{Millis, Time},
@@ -95,6 +99,10 @@ impl Import {
         let source = self.sources.iter_mut().find(|it| it.awaits(from, chunk))?;
         source.receive(chunk, cx.index, cx.host.now);
         let (ask, now) = (source.ask(), cx.host.now);
+        let left = chunk.holding.replaced_until.since(chunk.cursor.time).min(WHOLE_AFTER);
+        if left > Millis::ZERO {
+            cx.host.flows.guard.note_replaced(cx.index, now + left);
+        }
         if let Some((_, heard)) = self.port_wait.as_mut().filter(|_| ask.freeze.is_some()) {
             *heard = now;
         }
@@ -126,7 +134,7 @@ impl Import {
             }
         }
         self.release_taken(cx);
-        self.overflow.poll(cx);
+        self.overflow.poll(|flow, cx| recall([*flow], cx), cx);
         let now = cx.host.now;
         let waits = self.port_wait.map(|it| it.1).into_iter().chain(self.table_wait.map(|it| it.1));
         let timeouts = waits.flat_map(|heard| [heard + IMPORT_TIMEOUT, heard + GIVE_UP]);
@@ -298,7 +306,7 @@ impl Import {
             handover::take(
                 given,
                 Vec::from_iter(flows).into_iter(),
-                |it| self.overflow.keep(it),
+                |it| keep_open(it, &mut self.overflow),
                 cx,
             );
             handover::succeed(parent.run, cx);
@@ -326,7 +334,12 @@ impl Import {
             if Some(parent.child) == self.taker && is_all && is_last {
                 handover::forget_earlier_visits(cx);
             }
-            handover::take(given, source.flows().iter(), |it| self.overflow.keep(it), cx);
+            handover::take(
+                given,
+                source.flows().iter(),
+                |it| keep_open(it, &mut self.overflow),
+                cx,
+            );
             self.taken.push((Some(source.host), parent));
             self.release_ended(parent, given, cx);
         } else if cx.host.now >= heard + GIVE_UP || parent.run == UNNAMED && previous.is_none() {
@@ -351,5 +364,14 @@ impl Import {
         // A host may come back with another address.
         self.sources[at].host = host;
         &mut self.sources[at]
+    }
+}
+
+/// Datagrams come back from the gateways, or open their flows again. A load balancer's connection would pass its listener's limit.
+fn keep_open(flow: Flow, overflow: &mut Overflow) {
+    let is_open = flow.protocol() == protocol::TCP
+        && matches!(flow.state(), State::Established | State::HalfClosed);
+    if is_open && flow.nat != Some(NatKind::Balanced) {
+        overflow.keep(flow);
     }
 }

@@ -41,7 +41,6 @@
 mod erased;
 mod export;
 mod import;
-mod overflow;
 mod record;
 mod rollback;
 mod source;

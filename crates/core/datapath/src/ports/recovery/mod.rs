@@ -102,14 +102,13 @@ impl Recovery {
             // Two gateways report each stream.
             let mut sockets = BTreeSet::new();
             for flow in flows.into_iter().filter(|it| sockets.insert(*it.sent_by(Side::Vm))) {
-                if resume(&flow, cx) {
-                    cx.emit(Effect::Count(Counter::FlowsRecovered));
-                } else {
-                    queries.give_up(&flow);
+                if !resume(&flow, cx) {
+                    queries.keep(flow);
                 }
             }
             cx.invalidate_copies();
         }
+        queries.retry_kept(resume, cx);
         cx.emit(Effect::WakeAt(queries.due(now)));
         // Disputes are not saved, so a later process or run has to ask again until they are over.
         queries.only_missing(now).is_some_and(|it| now >= it.over_at())
@@ -153,5 +152,10 @@ fn resume(flow: &Flow, cx: &mut Context) -> bool {
     // A late table may lack a call from the outside, which must then not pass for an earlier visit's.
     let lineage = cx.ownership().lineage();
     let run = if flow.belongs_to_run() { flow.run } else { lineage.own };
-    cx.host.flows.import(&Flow { run, ..*flow }, lineage, cx.host.now).is_ok()
+    let has_room = cx.host.flows.import(&Flow { run, ..*flow }, lineage, cx.host.now).is_ok();
+    if has_room {
+        cx.emit(Effect::Count(Counter::FlowsRecovered));
+        cx.invalidate_copies();
+    }
+    has_room
 }

@@ -7,7 +7,10 @@ use meshgate_wire::peer::{Message, Query, Report, Scope, Translation, Translatio
 
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
-    ports::effects::{Context, Effect},
+    ports::{
+        effects::{Context, Effect},
+        overflow::Overflow,
+    },
     recovery::{TranslationExt, digest_of},
     time::{Millis, Time},
 };
@@ -41,6 +44,8 @@ pub struct Queries {
     has_news: bool,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Time,
+    /// The agreed flows that wait for room in the table.
+    overflow: Overflow,
     /// `None` until the agreed flows have been taken.
     disputed: Option<DisputedTuples>,
 }
@@ -64,6 +69,7 @@ impl Queries {
             reported: Vec::new(),
             has_news: false,
             incomplete_until: Time::ZERO,
+            overflow: Overflow::default(),
             disputed: None,
         }
     }
@@ -164,13 +170,17 @@ impl Queries {
 
     /// Whether every gateway has reported, without a gap.
     pub fn is_complete(&self, now: Time) -> bool {
-        self.is_answered() && now >= self.incomplete_until
+        self.is_answered() && !self.has_gap(now)
+    }
+
+    fn has_gap(&self, now: Time) -> bool {
+        now < self.incomplete_until || !self.overflow.is_empty()
     }
 
     /// The gateways that have yet to report, and whether a report has a gap.
     pub fn obstacles(&self, now: Time) -> (Vec<HostId>, bool) {
         let silent = self.gateways.iter().filter(|(_, gateway)| !gateway.is_done);
-        (silent.map(|(&id, _)| id).collect(), now < self.incomplete_until)
+        (silent.map(|(&id, _)| id).collect(), self.has_gap(now))
     }
 
     /// The reported flows on which all reports agree, and the number of the other reports.
@@ -189,13 +199,30 @@ impl Queries {
     }
 
     /// A reported flow found no room in the table.
-    pub fn give_up(&mut self, flow: &Flow) {
-        self.incomplete_until = self.incomplete_until.max(flow.expiry() + Millis(1));
+    pub fn keep(&mut self, flow: Flow) {
+        if !self.overflow.keep(flow) {
+            give_up(&flow, &mut self.incomplete_until);
+        }
+    }
+
+    /// Offers such flows to `resume` again, which says whether the table has taken one.
+    pub fn retry_kept(&mut self, resume: fn(&Flow, &mut Context) -> bool, cx: &mut Context) {
+        let put = |flow: &Flow, cx: &mut Context| {
+            if !resume(flow, cx) {
+                give_up(flow, &mut self.incomplete_until);
+            }
+        };
+        self.overflow.poll(put, cx);
     }
 
     pub fn is_answered(&self) -> bool {
         !self.gateways.is_empty() && self.gateways.values().all(|gateway| gateway.is_done)
     }
+}
+
+/// The table stays incomplete for as long as that flow may be alive.
+fn give_up(flow: &Flow, incomplete_until: &mut Time) {
+    *incomplete_until = (flow.expiry() + Millis(1)).max(*incomplete_until);
 }
 
 fn flows_of<'a>(
