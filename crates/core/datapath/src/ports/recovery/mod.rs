@@ -98,6 +98,7 @@ impl Recovery {
                 cx.host.flows.retain(cx.index, |it| {
                     !(it.belongs_to_run() && disputed.involves(it)) || latest.contains(&tuples(it))
                 });
+                cx.invalidate_copies();
             }
             // Two gateways report each stream.
             let mut sockets = BTreeSet::new();
@@ -106,7 +107,6 @@ impl Recovery {
                     queries.keep(flow);
                 }
             }
-            cx.invalidate_copies();
         }
         queries.retry_kept(resume, cx);
         cx.emit(Effect::WakeAt(queries.due(now)));
