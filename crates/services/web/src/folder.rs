@@ -36,9 +36,23 @@ pub struct Served {
     pub generation: u64,
     #[schema(2)]
     pub config: ProxyPort,
-    /// Whether it runs the monitors.
+    /// Whether it has monitors, and takes clients. One without monitors always takes them.
     #[schema(3)]
     pub has_checks: bool,
+}
+
+impl Served {
+    pub fn new(generation: u64, config: ProxyPort, is_open: bool) -> Self {
+        Self { generation, has_checks: is_open && has_monitors(&config), config }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.has_checks || !has_monitors(&self.config)
+    }
+}
+
+pub fn has_monitors(config: &ProxyPort) -> bool {
+    config.proxy.backends.iter().any(|it| it.check.is_some())
 }
 
 pub struct Folders {
@@ -73,6 +87,7 @@ impl Folders {
     }
 }
 
+#[derive(Clone)]
 pub struct Folder(PathBuf);
 
 impl Folder {

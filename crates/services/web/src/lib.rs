@@ -12,6 +12,7 @@ mod health;
 mod link;
 mod metrics;
 mod network;
+mod opening;
 mod proxies;
 mod proxy;
 mod sandbox;
@@ -103,6 +104,7 @@ struct Shared {
     limits: Limits,
     secrets: Secrets,
     metrics: Metrics,
+    agent: tokio::sync::watch::Sender<health::Agent>,
 }
 
 /// Returns only if it cannot go on.
@@ -119,6 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         limits: args.limits,
         secrets,
         metrics,
+        agent: Default::default(),
     });
     let mut proxies = Proxies::adopt(folders, shared)?;
     match link::follow(&socket_beside(&args.agent_socket), &mut proxies, &health).await {}

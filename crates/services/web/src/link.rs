@@ -29,6 +29,7 @@ pub async fn follow(path: &Path, proxies: &mut Proxies, health: &Health) -> Infa
             Ok(stream) => {
                 tracing::info!("connected to the agent");
                 health.set_ready();
+                proxies.note_agent(true);
                 let Err(error) = converse(stream, proxies).await;
                 tracing::warn!("lost the agent: {error}");
                 is_news = true;
@@ -40,6 +41,7 @@ pub async fn follow(path: &Path, proxies: &mut Proxies, health: &Health) -> Infa
             }
             Err(_) => {}
         }
+        proxies.note_agent(false);
         sleep(RECONNECT_PAUSE).await;
     }
 }

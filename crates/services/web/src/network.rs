@@ -20,11 +20,13 @@ use nix::sched::{CloneFlags, unshare};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::sync::oneshot;
 
-const SETTINGS: [(&str, &str); 7] = [
+const SETTINGS: [(&str, &str); 8] = [
     // HAProxy has no privileges, and listens before its device is there.
     ("ipv4/ip_unprivileged_port_start", "0"),
     ("ipv4/ip_nonlocal_bind", "1"),
     ("ipv6/ip_nonlocal_bind", "1"),
+    // Short connections would leave it no port towards a member.
+    ("ipv4/tcp_tw_reuse", "1"),
     // Every address and route comes from the config.
     ("ipv6/conf/default/disable_ipv6", "0"),
     ("ipv6/conf/default/accept_ra", "0"),

@@ -1,17 +1,18 @@
 //! All the proxies of a host, each with its task.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use meshgate_model::ObjectRef;
 use meshgate_wire::{
     stream::ProxyReport,
     web::{ProxyPort, Reports},
 };
-use tokio::{sync::watch, task::JoinHandle};
+use tokio::{sync::watch, task::JoinHandle, time::Instant};
 
 use crate::{
     Shared,
     folder::Folders,
+    health::Agent,
     proxy::{Order, Proxy},
     worker::Worker,
 };
@@ -59,6 +60,17 @@ impl Proxies {
         self.ending.retain(|_, it| !it.is_finished());
         self.tasks.retain(|port, _| ports.binary_search(port).is_ok());
         self.ending.extend(self.handles.extract_if(.., |port, _| !self.tasks.contains_key(port)));
+    }
+
+    pub fn note_agent(&self, is_connected: bool) {
+        self.shared.agent.send_if_modified(|agent| {
+            let next = match (is_connected, *agent) {
+                (false, _) => Agent::Away,
+                (true, Agent::Away) => Agent::Back(Instant::now()),
+                (true, same) => same,
+            };
+            mem::replace(agent, next) != next
+        });
     }
 
     /// Returns when the reports are no longer those that it last gave.

@@ -1,6 +1,6 @@
 //! One proxy's task: it compares what runs with what should, and reports only what is so.
 
-use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, mem, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -14,9 +14,10 @@ use tokio::{
 use crate::{
     Shared,
     config::{self, Setting},
-    folder::{CONFIG, Folder, SECRETS, Served},
-    health::{self, Verdicts},
+    folder::{CONFIG, Folder, SECRETS, Served, has_monitors},
+    health::{self, ATTACH_TIME, Verdicts},
     network::{Namespace, has_device},
+    opening::Opening,
     proxies::Board,
     worker::Worker,
 };
@@ -28,9 +29,11 @@ const ROUND: Duration = Duration::from_millis(500);
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
-/// HAProxy makes its first check as it starts, and that alone can put a member out. So a proxy runs
-/// no monitor until its agent has had this long to attach the device.
-const ATTACH_TIME: Duration = Duration::from_secs(1);
+/// The same while it opens, or while a member could be put out for the agent's absence.
+const SHORT_ROUND: Duration = Duration::from_millis(100);
+
+/// So many fit into the longest line that HAProxy reads.
+const COMMANDS_AT_ONCE: usize = 100;
 
 const SECRETS_AT_ONCE: usize = 8;
 const MAX_FAILURE_CHARS: usize = 400;
@@ -57,7 +60,7 @@ pub struct Proxy {
     shared: Arc<Shared>,
     board: Board,
     namespace: Option<Namespace>,
-    /// What its device was last set up for, with when it was made.
+    /// What its device was last set up for, and when the agent has attached that.
     plugged: Option<(ProxyPort, Instant)>,
     /// It outlasts a crash of `current`, so that the proxy comes back without asking anybody.
     served: Option<Served>,
@@ -67,6 +70,7 @@ pub struct Proxy {
     /// Those from before an edit, oldest first.
     retired: Vec<Worker>,
     verdicts: Verdicts,
+    opening: Opening,
     failure: Option<(Version, String)>,
     /// Failed edits and crashes back off apart, so that neither delays the other's mending.
     edits: Backoff,
@@ -112,6 +116,7 @@ impl Proxy {
             is_outdated: false,
             retired,
             verdicts,
+            opening: Opening::New,
             failure,
             edits,
             restarts,
@@ -126,19 +131,21 @@ impl Proxy {
         let is_current =
             |it: &mut Worker| Some(it.generation) == self.served.as_ref().map(|it| it.generation);
         self.current = workers.extract_if(.., is_current).next();
-        self.is_outdated = self.served.as_ref().is_some_and(|served| {
-            let threads = self.shared.limits.proxy_threads;
-            let setting = Setting { threads, has_checks: served.has_checks, states: None };
+        if let Some(served) = self.served.as_ref().filter(|_| self.current.is_some()) {
+            let (threads, is_open) = (self.shared.limits.proxy_threads, served.is_open());
+            let setting = Setting { threads, is_open, verdicts: Default::default() };
             let written = self.folder.given(format!("{CONFIG}/{}", config::MAIN_FILE));
-            written != config::files(&served.config, &setting).remove(config::MAIN_FILE)
-        });
+            self.is_outdated =
+                written != config::files(&served.config, &setting).remove(config::MAIN_FILE);
+            self.opening = if is_open { Opening::Open } else { Opening::Checking(Instant::now()) };
+        }
         workers.iter().for_each(Worker::retire);
         self.retired = workers;
         self.report();
     }
 
     pub async fn run(mut self, mut orders: watch::Receiver<Order>) {
-        let mut last = None;
+        let (mut last, mut agent) = (None, self.shared.agent.subscribe());
         while orders.has_changed().is_ok() {
             let wanted = match orders.borrow_and_update().clone() {
                 Order::Serve(wanted) => Some(wanted),
@@ -151,13 +158,8 @@ impl Proxy {
             self.look().await;
             self.restart().await;
             if let Some(wanted) = wanted.filter(|it| self.may_serve(it)) {
-                // A key may take long. That must hold up neither a restart, nor an edit that does without it.
-                let mut later = orders.clone();
-                let fetched = tokio::select! {
-                    biased;
-                    fetched = self.fetch_secrets(&wanted) => fetched,
-                    _ = later.wait_for(|it| !it.needs_secrets_of(&wanted)) => continue,
-                    () = self.crash() => continue,
+                let Some(fetched) = self.await_secrets(&wanted, orders.clone()).await else {
+                    continue;
                 };
                 self.follow(&wanted, fetched).await;
             }
@@ -166,11 +168,42 @@ impl Proxy {
             let pauses = [self.edits.until, self.restarts.until].into_iter().filter(|it| *it > now);
             tokio::select! {
                 _ = orders.changed() => {}
+                _ = agent.changed() => {}
                 () = self.crash() => {}
-                () = sleep_until(pauses.fold(now + ROUND, Instant::min)) => {}
+                () = sleep_until(pauses.fold(now + self.round(), Instant::min)) => {}
             }
         }
         self.end().await;
+    }
+
+    fn round(&self) -> Duration {
+        let has_checks = self.served.as_ref().is_some_and(|it| has_monitors(&it.config));
+        let is_urgent = self.opening != Opening::Open
+            || self.shared.agent.borrow().has_just_returned(Instant::now());
+        if has_checks && is_urgent { SHORT_ROUND } else { ROUND }
+    }
+
+    /// A key may take long. That must hold up neither a restart, nor an edit that does without it, which give `None`.
+    async fn await_secrets(
+        &mut self,
+        wanted: &ProxyPort,
+        mut later: watch::Receiver<Order>,
+    ) -> Option<anyhow::Result<()>> {
+        let mut fetch = pin!(fetch_secrets(wanted, self.folder.clone(), self.shared.clone()));
+        loop {
+            tokio::select! {
+                biased;
+                fetched = &mut fetch => return Some(fetched),
+                _ = later.wait_for(|it| !it.needs_secrets_of(wanted)) => return None,
+                () = self.crash() => return None,
+                () = sleep(self.round()) => {}
+            }
+            self.look().await;
+            self.report();
+            if self.served.is_some() && self.current.is_none() && self.restarts.is_over() {
+                return None;
+            }
+        }
     }
 
     async fn crash(&self) {
@@ -185,7 +218,14 @@ impl Proxy {
         if let Some((current, served)) = self.current.as_ref().zip(self.served.as_ref()) {
             match current.ask(health::COMMAND).await {
                 Ok(answer) if !answer.is_empty() => {
-                    self.verdicts.update(&answer, &served.config.proxy)
+                    let (proxy, agent) = (&served.config.proxy, *self.shared.agent.borrow());
+                    let commands = self.verdicts.update(&answer, proxy, agent, Instant::now());
+                    for line in commands.chunks(COMMANDS_AT_ONCE) {
+                        // The next look shows what is still missing.
+                        if current.ask(&line.join(";")).await.is_err() {
+                            break;
+                        }
+                    }
                 }
                 _ => {
                     tracing::warn!(port = %self.port.uuid(), "HAProxy has ended or frozen");
@@ -249,48 +289,48 @@ impl Proxy {
             Some(namespace) => namespace,
             None => self.namespace.insert(Namespace::create(self.port).await?).clone(),
         };
-        let is_attached = match &self.plugged {
-            Some((_, since)) => since.elapsed() >= ATTACH_TIME,
-            None => false,
-        };
-        let has_checks = wanted.proxy.backends.iter().any(|it| it.check.is_some())
-            && (is_attached
-                || self.served.as_ref().is_some_and(|it| it.has_checks) && has_device(self.port));
-        let is_served = |it: &Served| it.config == *wanted && it.has_checks == has_checks;
+        let lacks_verdicts = !self.verdicts.exceptions(&wanted.proxy).1.is_empty();
+        let listens = self.opening.should_listen(lacks_verdicts, Instant::now());
+        let is_served = |it: &Served| it.config == *wanted && it.is_open() == listens;
         if self.current.is_none()
             || self.is_outdated
             || !self.served.as_ref().is_some_and(is_served)
         {
-            self.reload(wanted, has_checks, &namespace).await?;
+            // HAProxy checks a member as it starts, and that first check alone decides.
+            if lacks_verdicts {
+                sleep_until(self.plug(wanted, &namespace).await?).await;
+            }
+            self.reload(wanted, listens, &namespace).await?;
         }
         // Only now, because the balancer's monitor takes a refused connection for a failure.
-        let (link, was_there) = (link_of(wanted), has_device(self.port));
-        if !was_there || self.plugged.as_ref().is_none_or(|it| it.0 != link) {
-            namespace.plug(&link).await?;
-            let since = self.plugged.take().filter(|_| was_there).map(|it| it.1);
-            self.plugged = Some((link, since.unwrap_or_else(Instant::now)));
-        }
+        self.plug(wanted, &namespace).await?;
+        self.opening = self.opening.next(listens, Instant::now());
         Ok(())
+    }
+
+    /// Returns when the agent will have attached the device.
+    async fn plug(&mut self, wanted: &ProxyPort, namespace: &Namespace) -> anyhow::Result<Instant> {
+        let (link, was_there) = (link_of(wanted), has_device(self.port));
+        let last = self.plugged.as_ref().filter(|_| was_there);
+        if last.is_none_or(|it| it.0 != link) {
+            namespace.plug(&link).await?;
+        }
+        let wait = if was_there { Duration::ZERO } else { ATTACH_TIME };
+        let attached = last.map_or(Instant::now() + wait, |it| it.1);
+        self.plugged = Some((link, attached));
+        Ok(attached)
     }
 
     /// After a failure, the process that served goes on.
     async fn reload(
         &mut self,
         wanted: &ProxyPort,
-        has_checks: bool,
+        is_open: bool,
         namespace: &Namespace,
     ) -> anyhow::Result<()> {
         let user = self.folder.prepare(&self.shared.users).context("cannot make its folder")?;
-        let last = self.current.as_ref().zip(self.served.as_ref());
-        let states = match last {
-            Some((worker, served)) => {
-                let answer = worker.ask(health::COMMAND).await.unwrap_or_default();
-                Some(health::state_file(&answer, &served.config.proxy, &wanted.proxy))
-            }
-            None => None,
-        };
-        let threads = self.shared.limits.proxy_threads;
-        let setting = Setting { threads, has_checks, states };
+        let verdicts = self.verdicts.for_new_process(&wanted.proxy, Instant::now());
+        let setting = Setting { threads: self.shared.limits.proxy_threads, is_open, verdicts };
         for (name, text) in config::files(wanted, &setting) {
             self.folder.give(format!("{CONFIG}/{name}"), text.as_bytes())?;
         }
@@ -303,7 +343,7 @@ impl Proxy {
         self.shared.metrics.starts.inc();
         let worker =
             Worker::start((self.folder.jail(), user, namespace), generations, &self.shared).await?;
-        let served = Served { generation, config: wanted.clone(), has_checks };
+        let served = Served::new(generation, wanted.clone(), is_open);
         if let Err(error) = self.folder.set_served(&served) {
             worker.retire();
             self.retired.push(worker);
@@ -322,21 +362,6 @@ impl Proxy {
         Ok(self.folder.keep_secrets(&Vec::from_iter(wanted.proxy.secrets().map(secrets::name)))?)
     }
 
-    async fn fetch_secrets(&self, wanted: &ProxyPort) -> anyhow::Result<()> {
-        let name = |it| format!("{SECRETS}/{}", secrets::name(it));
-        let mut missing = BTreeSet::from_iter(wanted.proxy.secrets());
-        missing.retain(|&it| !self.folder.jail().join(name(it)).exists());
-        if !missing.is_empty() {
-            self.folder.prepare(&self.shared.users).context("cannot make its folder")?;
-        }
-        let fetch = |secret| async move {
-            let pem = self.shared.secrets.get(self.port, secret).await;
-            let pem = pem.with_context(|| format!("cannot get the secret {}", secret.id))?;
-            anyhow::Ok(self.folder.give(name(secret), &pem)?)
-        };
-        stream::iter(missing).map(fetch).buffer_unordered(SECRETS_AT_ONCE).try_collect().await
-    }
-
     fn workers(&self) -> impl Iterator<Item = &Worker> {
         self.retired.iter().chain(&self.current)
     }
@@ -351,8 +376,8 @@ impl Proxy {
     }
 
     fn report(&self) {
-        let served =
-            self.served.as_ref().filter(|_| self.current.is_some()).map(|it| &it.config.proxy);
+        let is_serving = self.current.is_some() && self.opening == Opening::Open;
+        let served = self.served.as_ref().filter(|_| is_serving).map(|it| &it.config.proxy);
         let (failing, unchecked) =
             served.map(|it| self.verdicts.exceptions(it)).unwrap_or_default();
         let (port, serves) = (self.port, served.map_or(Version::ZERO, |it| it.version));
@@ -371,6 +396,26 @@ impl Proxy {
         self.board.send_if_modified(|all| all.remove(&self.port).is_some());
         tracing::info!(port = %self.port.uuid(), "ended");
     }
+}
+
+async fn fetch_secrets(
+    wanted: &ProxyPort,
+    folder: Folder,
+    shared: Arc<Shared>,
+) -> anyhow::Result<()> {
+    let (folder, shared) = (&folder, &shared);
+    let name = |it| format!("{SECRETS}/{}", secrets::name(it));
+    let mut missing = BTreeSet::from_iter(wanted.proxy.secrets());
+    missing.retain(|&it| !folder.jail().join(name(it)).exists());
+    if !missing.is_empty() {
+        folder.prepare(&shared.users).context("cannot make its folder")?;
+    }
+    let fetch = |secret| async move {
+        let pem = shared.secrets.get(wanted.port, secret).await;
+        let pem = pem.with_context(|| format!("cannot get the secret {}", secret.id))?;
+        anyhow::Ok(folder.give(name(secret), &pem)?)
+    };
+    stream::iter(missing).map(fetch).buffer_unordered(SECRETS_AT_ONCE).try_collect().await
 }
 
 /// Only what its device depends on.

@@ -21,11 +21,8 @@ const SERVER_NUMBERS: u64 = (1 << 20) - 1;
 
 impl Draft<'_> {
     pub(super) fn backend(&mut self, frontend: &Frontend, pool: &Backend) {
-        self.line(format_args!(
-            "backend {}\n  mode {}",
-            backend_name(frontend, pool.pool),
-            mode(frontend)
-        ));
+        let backend = backend_name(frontend, pool.pool);
+        self.line(format_args!("backend {backend}\n  mode {}", mode(frontend)));
         self.line(format_args!("  timeout connect {}", timeout(frontend.timeouts.member_connect)));
         self.line(format_args!("  timeout server {}", timeout(frontend.timeouts.member_data)));
         // Like Octavia's, it follows any that the client has sent.
@@ -52,7 +49,7 @@ impl Draft<'_> {
             Some(Preamble::V2) => " send-proxy-v2",
             None => "",
         };
-        let check = pool.check.as_ref().filter(|_| self.setting.has_checks);
+        let check = pool.check.as_ref();
         shared += &check.map(|it| self.check(pool, it)).unwrap_or_default();
 
         let mut numbers = BTreeSet::new();
@@ -63,16 +60,30 @@ impl Draft<'_> {
                 (0..).map(|step| 1 + server.member.0.wrapping_add(step) % SERVER_NUMBERS);
             let number = candidates.find(|&it| numbers.insert(it)).unwrap_or_default();
             let options = [
+                self.source_for(server.via.ip()),
                 server.is_backup.then(|| " backup".into()),
                 cookie.as_ref().map(|_| format!(" cookie {name}")),
                 check.and(server.check_port).map(|it| format!(" port {it}")),
             ];
             let (weight, options) =
                 (server.weight.min(256), String::from_iter(options.into_iter().flatten()));
+            if let Some(&passes) = self.setting.verdicts.get(&server.member) {
+                // As `show servers state` would give it, for a member that this process has yet to check.
+                let (state, port) = (if passes { 2 } else { 0 }, server.via.port());
+                self.states += &format!(
+                    "0 {backend} {number} {name} - {state} 0 {weight} {weight} 0 1 0 0 6 0 0 0 - {port} -\n"
+                );
+            }
             self.line(format_args!(
                 "  server {name} {via} id {number} weight {weight}{options}{shared}"
             ));
         }
+    }
+
+    /// With a source, HAProxy lets its port be reused. Otherwise no later listener could have that port.
+    fn source_for(&self, vip: IpAddr) -> Option<String> {
+        let own = self.port.addresses.iter().find(|it| it.is_ipv4() == vip.is_ipv4())?;
+        Some(format!(" source {}", endpoint(*own, 0)))
     }
 
     /// Returns the options of each server.

@@ -10,7 +10,9 @@ impl Draft<'_> {
         self.line(format_args!("frontend {name}\n  mode {}", mode(frontend)));
         self.line(format_args!("  timeout client {}", timeout(frontend.timeouts.client_data)));
         let tls = frontend.tls.as_ref().map(|it| self.termination(&name, it));
-        self.bind(frontend.port, &tls.unwrap_or_default());
+        if self.setting.is_open {
+            self.bind(frontend.port, &tls.unwrap_or_default());
+        }
         // The PROXY header names what the client has called.
         for &address in &self.port.addresses {
             for vip in self.port.proxy.vips.iter().filter(|it| it.is_ipv4() == address.is_ipv4()) {

@@ -31,10 +31,10 @@ const STATE_FILE: &str = "states";
 pub struct Setting {
     /// How many it has.
     pub threads: u8,
-    /// Whether it runs the monitors.
-    pub has_checks: bool,
-    /// The members' states to begin with.
-    pub states: Option<String>,
+    /// Whether it takes clients.
+    pub is_open: bool,
+    /// Whether each member passes its checks, as far as that is known.
+    pub verdicts: BTreeMap<Id, bool>,
 }
 
 /// The files as they are being written.
@@ -42,19 +42,22 @@ struct Draft<'a> {
     port: &'a ProxyPort,
     setting: &'a Setting,
     main: String,
+    /// The lines of [`STATE_FILE`].
+    states: String,
     others: BTreeMap<String, String>,
 }
 
 /// Each file of the folder `config`, by its name.
 pub fn files(port: &ProxyPort, setting: &Setting) -> BTreeMap<String, String> {
-    let mut draft = Draft { port, setting, main: String::new(), others: BTreeMap::new() };
+    let mut draft =
+        Draft { port, setting, main: String::new(), states: "1\n".into(), others: BTreeMap::new() };
     draft.global();
     for frontend in &port.proxy.frontends {
         draft.frontend(frontend);
         draft.successors(frontend);
         pools_of(&port.proxy, frontend).for_each(|pool| draft.backend(frontend, pool));
     }
-    draft.others.insert(MAIN_FILE.into(), draft.main);
+    draft.others.extend([(MAIN_FILE.into(), draft.main), (STATE_FILE.into(), draft.states)]);
     draft.others
 }
 
@@ -70,8 +73,7 @@ impl Draft<'_> {
     }
 
     fn global(&mut self) {
-        let Setting { threads, states, .. } = self.setting;
-        let states = self.file(STATE_FILE, states.clone().unwrap_or_else(|| "1\n".into()));
+        let threads = self.setting.threads;
         // All listeners would share one cache of TLS sessions, and a resumed session is not verified.
         // Tickets remain, for which each listener has keys of its own.
         self.line(format_args!(
@@ -80,7 +82,7 @@ impl Draft<'_> {
   expose-experimental-directives
   nbthread {threads}
   stats socket fd@0 level admin expose-fd listeners
-  server-state-file {states}
+  server-state-file /{CONFIG}/{STATE_FILE}
   max-spread-checks 1s
   ssl-load-extra-files none
   ssl-server-verify required
@@ -94,7 +96,8 @@ backend nowhere
   timeout connect 1s
   timeout server 1s"
         ));
-        if self.port.proxy.frontends.iter().all(|it| it.port != CHECK_PORT) {
+        if self.setting.is_open && self.port.proxy.frontends.iter().all(|it| it.port != CHECK_PORT)
+        {
             self.line("frontend alive\n  timeout client 1s\n  tcp-request connection reject");
             self.bind(CHECK_PORT, "");
         }

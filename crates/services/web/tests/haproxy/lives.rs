@@ -225,3 +225,31 @@ fn a_proxy_whose_config_another_release_has_written_gets_a_new_process_without_a
     wait("a new process", || (rig.pids() != before).then_some(()));
     assert!(socket.echoes());
 }
+
+#[test]
+fn a_listener_can_have_the_port_from_which_a_member_is_called() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let mut socket = Client::websocket();
+    let member = rig.pool().servers[0].via.port();
+    let line = rig.sh(&format!("ss -Htn state established sport = {member}"));
+    let port = line.trim().rsplit(':').next().unwrap().parse().unwrap();
+    let second = Frontend { listener: meshgate_model::Id(6), port, ..rig.frontend().clone() };
+    rig.port.proxy.frontends.push(second);
+    rig.serve();
+    assert!(source_of(&rig.curl(&format!("{PROXY}:{port}"))) == 11 && socket.echoes());
+}
+
+#[test]
+fn a_frozen_process_is_replaced_while_a_key_does_not_come() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    rig.flags = vec![format!("--metadata-servers={}", silent.local_addr().unwrap())];
+    rig.serve();
+    let identities = vec![SecretRef { id: PORT.uuid(), content: Content::Identity }];
+    rig.pool().tls = Some(Tls { identities, ..Tls::default() });
+    rig.edit();
+    let (_request, frozen) = (silent.accept().unwrap(), rig.pids());
+    rig.signal(Signal::STOP);
+    wait("a new process", || rig.pids().iter().any(|it| !frozen.contains(it)).then_some(()));
+}

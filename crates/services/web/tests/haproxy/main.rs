@@ -2,6 +2,7 @@
 //! the members and the clients.
 #![expect(clippy::unwrap_used, clippy::panic, reason = "test helpers")]
 
+mod health;
 mod lives;
 mod pools;
 mod rig;

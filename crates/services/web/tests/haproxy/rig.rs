@@ -156,7 +156,12 @@ impl Rig {
     pub fn try_serve(&mut self) -> Result<(), String> {
         let version = self.edit();
         let failure = |it: &ProxyReport| it.failure.clone().filter(|it| it.0 == version);
-        let report = self.report("a version", |it| it.serves == version || failure(it).is_some());
+        // A proxy with monitors checks its members before it serves.
+        let has_ended = |it: &ProxyReport| it.serves == version || failure(it).is_some();
+        let report = wait("a version", || {
+            self.wire();
+            self.find_report(has_ended)
+        });
         failure(&report).map_or(Ok(()), |it| Err(it.1))?;
         self.wire();
         Ok(())
@@ -170,7 +175,8 @@ impl Rig {
     pub fn wire(&self) {
         let tap = PORT.tap_name();
         self.sh(&format!(
-            "ip address show {tap} | grep -q fd09 && exit
+            "ip link show {tap} up | grep -q . || exit
+            ip address show {tap} | grep -q fd09 && exit
             echo 0 > /proc/sys/net/ipv6/conf/{tap}/disable_ipv6
             ip link set {tap} address 02:00:00:00:00:01 arp on
             for last in 1 $(seq 10 29); do ip address add 10.9.0.$last/24 dev {tap}; done
@@ -180,9 +186,11 @@ impl Rig {
     }
 
     pub fn report(&self, what: &str, is_it: impl Fn(&ProxyReport) -> bool) -> ProxyReport {
-        wait(what, || {
-            self.reports.lock().unwrap().as_ref()?.all.iter().find(|it| is_it(it)).cloned()
-        })
+        wait(what, || self.find_report(&is_it))
+    }
+
+    pub fn find_report(&self, is_it: impl Fn(&ProxyReport) -> bool) -> Option<ProxyReport> {
+        self.reports.lock().unwrap().as_ref()?.all.iter().find(|it| is_it(it)).cloned()
     }
 
     pub fn jail(&self) -> PathBuf {
