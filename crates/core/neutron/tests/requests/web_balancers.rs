@@ -183,8 +183,10 @@ fn an_unmarked_host_keeps_its_proxy_until_its_successor_serves() {
             .filter(|it| matches!(&it.1.object, Some(Object::Member(it)) if it.weight == 0))
             .count();
         let ports = site.ports();
+        let proxies = Vec::from_iter(ports.iter().map(|it| site.api.sent(it).1.proxy.unwrap()));
+        assert!(proxies.iter().all(|it| !it.frontends.is_empty()), "a kept connection needs them");
         let closed =
-            ports.iter().filter(|it| site.api.sent(it).1.proxy.unwrap().frontends.is_empty());
+            proxies.iter().filter(|it| proxies.iter().any(|other| other.version < it.version));
         (ports.len(), drained, closed.count())
     };
     assert_eq!(state(&mut site), (4, 1, 0));

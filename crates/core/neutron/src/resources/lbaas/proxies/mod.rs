@@ -127,18 +127,19 @@ fn reconcile(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     parts.finish(edit, &listeners)?;
 
     let ports = children(edit, id, Kind::Port);
-    let olds = ports_of(edit, id).filter_map(|it| it.1.object.proxy());
-    let same = { olds }.find(|old| **old == Proxy { version: old.version, ..new.clone() });
-    let new = Proxy { version: same.map_or(edit.version(), |it| it.version), ..new };
+    let is_closed = |port| placement::is_closed(&balancer, port, edit.cloud.now());
+    let closed = BTreeSet::from_iter(ports.iter().copied().filter(|&it| is_closed(it)));
+    let open = ports_of(edit, id).filter(|it| !closed.contains(&it.0));
+    let is_like_new = |old: &Proxy| *old == Proxy { version: old.version, ..new.clone() };
+    let same = open.filter_map(|it| it.1.object.proxy()).find(|it| is_like_new(it));
+    let version = same.map_or(edit.version(), |it| it.version);
     for id in ports {
         let mut port: Port = edit.copy(id)?;
-        let is_closed = placement::is_closed(&balancer, id, edit.cloud.now());
         let proxy = port.detail_mut().proxy.get_or_insert_default();
-        if !is_closed {
-            new.clone_into(proxy);
-        } else if !proxy.frontends.is_empty() {
-            let (frontends, backends) = Default::default();
-            **proxy = Proxy { version: edit.version(), frontends, backends, ..new.clone() };
+        if !closed.contains(&id) {
+            **proxy = Proxy { version, ..new.clone() };
+        } else if proxy.version <= version || !is_like_new(proxy) {
+            **proxy = Proxy { version: edit.version(), ..new.clone() };
         }
         edit.put(id, port);
     }

@@ -24,7 +24,7 @@ use crate::{
 const FEWEST: usize = 2;
 const MOST: usize = 3;
 
-/// A draining proxy listens for this much longer, until every host and gateway sends clients elsewhere.
+/// A draining proxy keeps its clients for this much longer, until every host and gateway sends new ones elsewhere.
 const CLOSING_S: u64 = 3;
 /// It is removed after this. By default its idle connections have timed out by then.
 const DRAIN_S: u64 = 60;
@@ -137,7 +137,8 @@ fn outgoing(tenant: &Tenant, balancer: Id, hosts: &[ProxyHost], site: &dyn Site)
     outgoing
 }
 
-/// Whether a draining proxy should have stopped listening. It then closes each connection after its next answer.
+/// Whether a draining proxy should send its clients away. It then gets a later version than the others, with the same
+/// config. As after any edit, it closes each connection after its next answer.
 pub fn is_closed(balancer: &Balancer, port: Id, now: u64) -> bool {
     balancer.draining.iter().any(|&(id, since)| id == port && now >= since + CLOSING_S)
 }
@@ -150,14 +151,16 @@ pub fn due(tenant: &Tenant, hosts: &[ProxyHost], site: &dyn Site) -> Vec<Id> {
     balancers.retain(|&id| {
         let Some(balancer) = tenant.get::<Balancer>(id) else { return false };
         let Outgoing { removed, draining } = outgoing(tenant, id, hosts, site);
-        let must_close = |(id, port): (Id, &Port)| {
-            is_closed(balancer, id, site.now())
-                && port.object.proxy().is_some_and(|it| !it.frontends.is_empty())
+        let versions = |closed| {
+            let ports = ports_of(tenant, id)
+                .filter(move |it| is_closed(balancer, it.0, site.now()) == closed);
+            ports.filter_map(|it| Some(it.1.object.proxy()?.version))
         };
+        let must_close = versions(true).any(|own| versions(false).any(|other| own <= other));
         next_host(tenant, id, hosts, 0).is_some()
             || !removed.is_empty()
             || draining != balancer.draining
-            || ports_of(tenant, id).any(must_close)
+            || must_close
     });
     let ended =
         tenant.find::<ProxyPart>(Key::Lingering).filter(|it| it.1.ends_at <= Some(site.now()));
