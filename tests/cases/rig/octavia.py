@@ -20,7 +20,7 @@ class Source:
 
     def __init__(self):
         rig.Cloud = Cloud
-        self.lab = lab = imports.Lab()
+        self.lab = lab = imports.Lab(flags={"api": f"--barbican-url {webs.BARBICAN}"})
         self.web = webs.Supervisors(lab.cloud, lab.cloud.hosts)
         self.neutron = neutron = imports.Neutron(lab)
         self.subnet = neutron.subnet("red", "172.20.1", neutron.router("red", "198.18.0.5"))
