@@ -107,6 +107,9 @@ pub enum Answer {
         /// What its totals are made of.
         #[serde(default)]
         meters: Option<Vec<ListenerMeter>>,
+        /// Those that it has saved from before its reboots, the newest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        earlier: Vec<ListenerMeter>,
     },
     /// The fault is set.
     Done,

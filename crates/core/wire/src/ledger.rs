@@ -60,6 +60,8 @@ pub struct Continuity {
     pub saved: Option<Vec<u64>>,
     /// How long ago the latest count was of any meter that was given up for lack of room.
     pub evicted_idle_s: Option<u64>,
+    /// Its time of day, by which a server can tell that its own is slow.
+    pub unix_ms: Option<i64>,
 }
 
 /// A time for which one host's counts are not right.

@@ -106,6 +106,36 @@ impl View {
         self.totals.get(&listener).into_iter().flat_map(|it| it.meters.values().map(|it| it.0))
     }
 
+    /// Which of a host's `earlier` meters, from before its reboots and newest first, may go before its `current` ones
+    /// among the readings. One counts as ended once a later one of its host is saved, and must then not count again.
+    pub fn not_ended(
+        &self,
+        host: HostId,
+        current: &[ListenerMeter],
+        earlier: &[ListenerMeter],
+    ) -> Vec<ListenerMeter> {
+        let mut by_listener = BTreeMap::<_, Vec<_>>::new();
+        current
+            .iter()
+            .chain(earlier)
+            .for_each(|it| by_listener.entry(it.listener).or_default().push(it));
+        let of_listener = |(listener, all): (_, Vec<&ListenerMeter>)| {
+            let saved = self.locate(listener).and_then(|it| self.totals.get(&it));
+            let is_saved =
+                |it: &&ListenerMeter| saved.is_some_and(|saved| saved.meters.contains_key(&it.id));
+            let count = match all.iter().position(is_saved) {
+                Some(newest_saved) => newest_saved + 1,
+                // The host has no copy of that one, so nothing shows which came later.
+                None if saved.is_some_and(|it| it.meters.values().any(|it| it.0 == host)) => 0,
+                None => all.len(),
+            };
+            Vec::from_iter(
+                all.into_iter().take(count).rev().filter(|it| !current.contains(it)).cloned(),
+            )
+        };
+        by_listener.into_iter().flat_map(of_listener).collect()
+    }
+
     /// The totals `of` a listener or a load balancer that has these `listeners`, and what must be saved before they are shown. The hosts were asked after the view
     /// `before`. `None` if they must be asked again, because one of those meters may have been counted as ended since.
     pub fn add_up(

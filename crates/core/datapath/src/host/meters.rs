@@ -95,8 +95,18 @@ pub fn outside(address: IpAddr) -> Scope {
     }
 }
 
-/// The id of a copied table, and its meters with their ages when the last of them counted.
-pub fn meters_in_copy(bytes: &[u8]) -> (u64, Vec<Meter>) {
+/// What a copy of a table holds.
+pub struct CopiedMeters {
+    /// The table's id.
+    pub table: u64,
+    /// With their ages when the last of them counted.
+    pub ports: Vec<Meter>,
+    /// Those of load balancers.
+    pub listeners: Vec<ListenerMeter>,
+}
+
+/// Reads a copy of a table.
+pub fn meters_in_copy(bytes: &[u8]) -> CopiedMeters {
     let words = FlowMemory::heap_words(METER_BYTES);
     words
         .iter()
@@ -104,10 +114,12 @@ pub fn meters_in_copy(bytes: &[u8]) -> (u64, Vec<Meter>) {
         .for_each(|(word, &it)| word.store(u64::from_ne_bytes(it), Relaxed));
     let meters = Meters::open(PersistentMemory::Heap(words), 0);
     let last = meters.in_use().map(|(_, line)| line[SCOPE].load(Relaxed) & SECONDS).max();
-    (
-        meters.words[TABLE_ID].load(Relaxed),
-        meters.read(None, Duration::from_secs(last.unwrap_or_default())),
-    )
+    let listeners = meters.places.keys().filter(|it| it.1 == LISTENER);
+    CopiedMeters {
+        table: meters.words[TABLE_ID].load(Relaxed),
+        ports: meters.read(None, Duration::from_secs(last.unwrap_or_default())),
+        listeners: listeners.filter_map(|it| meters.listener_meter(it.0)).collect(),
+    }
 }
 
 impl Meters {
@@ -239,6 +251,7 @@ impl Meters {
         Continuity {
             table: self.words[TABLE_ID].load(Relaxed),
             saved: None,
+            unix_ms: None,
             evicted_idle_s: evicted.map(|it| (now.as_secs() & SECONDS).saturating_sub(it)),
         }
     }
@@ -364,7 +377,7 @@ mod tests {
         send(&mut meters, port(1, 1), Scope::Inside, 5);
         let bytes = Vec::from_iter(words.iter().flat_map(|it| it.load(Relaxed).to_ne_bytes()));
         for (length, payer) in [(METER_BYTES, Some(9)), (512 << 10, None)] {
-            let meter = meters_in_copy(&bytes[..length]).1[0];
+            let meter = meters_in_copy(&bytes[..length]).ports[0];
             assert_eq!((meter.payer, meter.totals), (payer, [100, 1, 0, 0]));
         }
     }

@@ -85,3 +85,38 @@ fn a_meter_counts_once_whether_or_not_it_was_stored_with_its_name() {
     delete(rig, &format!("listeners/{listener}"));
     assert_eq!(read(rig, balancer, &[]).0, 51);
 }
+
+#[test]
+fn what_a_host_has_saved_from_before_its_reboots_counts_once() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.confirm(&GATEWAYS);
+    let (network, _) = rig.routed_network("red");
+    let balancer = make(rig, "loadbalancer", json!({"vip_network_id": network}));
+    let fields = json!({"loadbalancer_id": balancer, "protocol": "TCP", "protocol_port": 80});
+    let listener = make(rig, "listener", fields);
+    let meters = |all: &[(u64, u64)]| {
+        let totals = |total_connections| Traffic { total_connections, ..Traffic::default() };
+        Vec::from_iter(all.iter().map(|&(id, count)| ListenerMeter {
+            id,
+            listener,
+            totals: totals(count),
+        }))
+    };
+    for (step, current, earlier, expected) in [
+        ("never asked before its reboot", &[][..], &[(1, 10)][..], 10),
+        ("counting again", &[(2, 5)], &[(1, 10)], 15),
+        ("asked again", &[(2, 6)], &[(1, 10)], 16),
+        ("rebooted twice", &[(4, 100)], &[(3, 20), (2, 7), (1, 10)], 137),
+        ("asked again", &[(4, 100)], &[(3, 20), (2, 7), (1, 10)], 137),
+        ("rebooted without a copy", &[(5, 1_000)], &[(3, 20), (2, 7), (1, 10)], 1_137),
+    ] {
+        rig.feed(0);
+        let (view, current) = (rig.servers[0].cache.view(), meters(current));
+        let all = view.not_ended(HostId(1), &current, &meters(earlier)).into_iter().chain(current);
+        let (of, readings) =
+            (view.locate(listener).unwrap(), Vec::from_iter(all.map(|it| (HostId(1), it))));
+        let (sum, save) = view.add_up(view, (of, &[of]), &readings).unwrap();
+        assert_eq!(sum.total_connections, expected, "{step}");
+        rig.store.commit(&save);
+    }
+}

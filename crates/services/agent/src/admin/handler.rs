@@ -101,8 +101,10 @@ impl Handler {
             }
             Query::Traffic { listeners } => {
                 let ids = Vec::from_iter(listeners.into_iter().filter_map(ObjectRef::from_uuid));
-                let (sum, meters) = workers.inspect(move |role, _| role.traffic(&ids, now()));
-                Answer::Traffic { sum, meters: Some(meters) }
+                let ((sum, meters), earlier) = workers.inspect(move |role, _| {
+                    (role.traffic(&ids, now()), role.earlier_traffic(&ids))
+                });
+                Answer::Traffic { sum, meters: Some(meters), earlier }
             }
             Query::Flows { port, limit } => {
                 let (port, limit) = (port_of(port)?, limit.min(MAX_FLOWS_LISTED));

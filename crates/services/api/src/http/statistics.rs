@@ -99,9 +99,11 @@ async fn survey(
     for (host, answer) in
         server.links.survey_within(patience, hosts.into_iter().collect(), &query).await
     {
-        let Some(Answer::Traffic { sum, meters }) = answer else { continue };
+        let Some(Answer::Traffic { sum, meters, earlier }) = answer else { continue };
         found.active = found.active.saturating_add(sum.active_connections);
-        found.readings.extend(meters.into_iter().flatten().map(|it| (host, it)));
+        let meters = meters.unwrap_or_default();
+        let earlier = view.not_ended(host, &meters, &earlier);
+        found.readings.extend(earlier.into_iter().chain(meters).map(|it| (host, it)));
         is_heard = true;
     }
     is_heard.then_some(found).ok_or_else(no_answer)

@@ -161,7 +161,7 @@ mod tests {
         saved: Option<Vec<u64>>,
         evicted_idle_s: Option<u64>,
     ) -> [Option<GapKind>; 4] {
-        between((LEAD_S, at), (1, 0), Continuity { table, saved, evicted_idle_s })
+        between((LEAD_S, at), (1, 0), Continuity { table, saved, evicted_idle_s, unix_ms: None })
     }
 
     /// The same if it is read `early_s` before that end, and the second reading has this id and count of retirements.
@@ -172,7 +172,7 @@ mod tests {
     ) -> [Option<GapKind>; 4] {
         let db = Connection::open_in_memory().unwrap();
         prepare(&db, SCHEMA).unwrap();
-        let first = Continuity { table: 1, saved: None, evicted_idle_s: None };
+        let first = Continuity { table: 1, saved: None, evicted_idle_s: None, unix_ms: None };
         let early = minute(60) - jiff::SignedDuration::from_secs(early_s);
         for (at, (id, retirements), it) in [(early, (1, 0), first), (minute(at), later, second)] {
             let host = Enrolment { id: HostId(id), name: "h".into(), retirements };
@@ -202,14 +202,14 @@ mod tests {
 
     #[test]
     fn a_host_that_misses_only_an_hours_last_reading_is_named_for_both_hours() {
-        let same = Continuity { table: 1, saved: None, evicted_idle_s: None };
+        let same = Continuity { table: 1, saved: None, evicted_idle_s: None, unix_ms: None };
         assert_eq!(between((302, 60), (1, 0), same.clone()), [Some(Late), Some(Late), None, None]);
         assert_eq!(between((2, 60), (1, 0), same), [None; 4]);
     }
 
     #[test]
     fn a_crash_shows_under_a_new_id_unless_the_name_was_retired() {
-        let new = Continuity { table: 2, saved: Some(vec![]), evicted_idle_s: None };
+        let new = Continuity { table: 2, saved: Some(vec![]), evicted_idle_s: None, unix_ms: None };
         assert_eq!(
             between((2, 65), (9, 0), new.clone()),
             [Some(Lost), Some(Lost), Some(Lost), None]

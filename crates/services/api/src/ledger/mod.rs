@@ -280,8 +280,13 @@ impl Ledger {
             }
         });
         let (now, interval_s) = (at.time_of_day, self.interval_s);
+        let hosts_time =
+            median_time(&readings, view.hosts().filter(|it| it.1.role == HostRole::Host).count());
         let save = move |db: &_| {
             let time = usage::add(db, meters, at, took)?;
+            if let Some(unix_ms) = hosts_time {
+                usage::compare_with_hosts(db, now, unix_ms - now.as_millisecond())?;
+            }
             gaps::note_readings(db, &readings, (now, now + took, time), interval_s)?;
             usage::note_silences(db, &silences, (now - since_last, now))?;
             usage::ports_of_nobody(db)
@@ -380,6 +385,16 @@ impl Ledger {
         tracing::error!("the ledger is not being kept: {error:#}");
         false
     }
+}
+
+/// The time of day in the middle of the hosts', if most of the `enrolled` have told theirs.
+fn median_time(readings: &[gaps::Heard], enrolled: usize) -> Option<i64> {
+    let told = readings
+        .iter()
+        .filter_map(|it| Timestamp::from_millisecond(it.continuity.as_ref()?.unix_ms?).ok());
+    let mut times = Vec::from_iter(told);
+    times.sort_unstable();
+    (2 * times.len() > enrolled).then(|| times[times.len() / 2].as_millisecond())
 }
 
 /// The project of a resource that exists.

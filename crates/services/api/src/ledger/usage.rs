@@ -16,6 +16,7 @@ use meshgate_wire::ledger::{Meter, Scope, UsageRow};
 use rusqlite::{Connection, OptionalExtension, Row};
 use uuid::Uuid;
 
+pub use self::setback::compare_with_hosts;
 use super::{
     clock::{Reading, Time},
     gaps::{Enrolment, SAME_HOST},

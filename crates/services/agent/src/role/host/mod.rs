@@ -506,6 +506,10 @@ impl Inspect for HostShell {
         (self.host.traffic(listeners, now), self.host.listener_meters(listeners))
     }
 
+    fn earlier_traffic(&self, listeners: &[ObjectRef]) -> Vec<ListenerMeter> {
+        self.saved_meters.of_listeners(listeners)
+    }
+
     fn flows(
         &mut self,
         port: ObjectRef,
@@ -519,7 +523,8 @@ impl Inspect for HostShell {
     fn meters(&self, idle_s: Option<u64>, now: Duration) -> Option<(Vec<Meter>, Continuity)> {
         let mut meters = self.host.meters(idle_s, now);
         let saved = self.saved_meters.add_to(&mut meters, idle_s);
-        Some((meters, Continuity { saved, ..self.host.continuity(now) }))
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().ok().map(|it| it.as_millis() as i64);
+        Some((meters, Continuity { saved, unix_ms, ..self.host.continuity(now) }))
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {

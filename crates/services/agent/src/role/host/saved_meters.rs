@@ -13,8 +13,9 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use meshgate_datapath::{MAX_METERS, meters_in_copy};
-use meshgate_wire::ledger::Meter;
+use meshgate_datapath::{CopiedMeters, MAX_METERS, meters_in_copy};
+use meshgate_model::ObjectRef;
+use meshgate_wire::{admin::ListenerMeter, ledger::Meter};
 
 use crate::config_disk::{self, ConfigDisk};
 
@@ -40,6 +41,7 @@ struct TableCopy {
     made: SystemTime,
     table: u64,
     meters: Vec<Meter>,
+    listeners: Vec<ListenerMeter>,
 }
 
 impl TableCopy {
@@ -57,6 +59,8 @@ impl TableCopy {
 }
 
 struct Saved {
+    /// The id of the one in use.
+    table: u64,
     /// The newest first.
     copies: Vec<TableCopy>,
     /// The tables before this one, back to the last that has no copy of its end.
@@ -80,10 +84,18 @@ impl SavedMeters {
         Self(saved)
     }
 
+    /// The meters that these listeners had in earlier tables, the newest first.
+    pub fn of_listeners(&self, listeners: &[ObjectRef]) -> Vec<ListenerMeter> {
+        let Some(Saved { copies, table, .. }) = self.0.get() else { return Vec::new() };
+        let wanted = BTreeSet::from_iter(listeners.iter().map(|it| it.uuid()));
+        let all = copies.iter().filter(|it| it.table != *table).flat_map(|it| &it.listeners);
+        all.filter(|it| wanted.contains(&it.listener)).cloned().collect()
+    }
+
     /// Adds those that `meters` lacks, from the copies that are not older than `idle_s`.
     /// Returns [`Continuity::saved`](meshgate_wire::ledger::Continuity::saved).
     pub fn add_to(&self, meters: &mut Vec<Meter>, idle_s: Option<u64>) -> Option<Vec<u64>> {
-        let Saved { copies, whole, last_stop, read_at } = self.0.get()?;
+        let Saved { copies, whole, last_stop, read_at, .. } = self.0.get()?;
         let mut ids = BTreeSet::from_iter(meters.iter().map(|it| it.id));
         for copy in copies {
             // The time of day may have jumped since that stop, so it leaves no copy out.
@@ -139,7 +151,7 @@ impl Saved {
             );
         }
         let last_stop = copies.iter().find(|it| it.table != table).map(|it| it.made);
-        Self { copies, whole, last_stop, read_at: Instant::now() }
+        Self { table, copies, whole, last_stop, read_at: Instant::now() }
     }
 }
 
@@ -203,8 +215,8 @@ fn latest_copies(dir: &Path) -> Vec<TableCopy> {
     copies.sort_by_key(|it| Reverse(it.1));
     copies.drain(copies.len().min(MAX_COPIES)..).for_each(|(path, _)| _ = fs::remove_file(path));
     let read = |(path, made)| {
-        let (table, meters) = meters_in_copy(&fs::read(&path).ok()?);
-        Some(TableCopy { path, made, table, meters })
+        let CopiedMeters { table, ports, listeners } = meters_in_copy(&fs::read(&path).ok()?);
+        Some(TableCopy { path, made, table, meters: ports, listeners })
     };
     copies.into_iter().filter_map(read).collect()
 }

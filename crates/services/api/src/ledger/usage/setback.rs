@@ -19,6 +19,9 @@ type Rise = (i64, [u64; 4]);
 /// The two clocks may drift apart by so much between readings.
 const DRIFT_MS: i64 = 2_000;
 
+/// For so long the hosts' word stands, if they are not heard again.
+const WITNESS_MS: i64 = 86_400_000;
+
 /// Advances the ledger's time, and adds to `rises` what a slow clock has filed in the past.
 pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Result<Time> {
     let (at, uptime) = (reading.time_of_day.as_millisecond(), reading.uptime.as_millis() as i64);
@@ -51,7 +54,7 @@ pub fn advance(db: &Connection, reading: Reading, rises: &mut Vec<Rise>) -> Resu
     })
 }
 
-/// The new time is believed once it has run for as long as the old one had beyond it.
+/// The new time is believed once it has run for as long as the old one had beyond it, unless [the hosts](compare_with_hosts) disagree.
 fn begin(db: &Connection, now: Timestamp, (last, ran): (i64, i64), time: Time) -> Result<()> {
     let at = now.as_millisecond();
     let (is_in_a_jump, jumped, crossed): (bool, i64, i64) = db.query_row(
@@ -96,6 +99,17 @@ fn take_back_jump(db: &Connection, (at, last): (i64, i64), ran: i64) -> Result<b
         [at, last, back - DRIFT_MS, longest],
     )?;
     Ok(moved > 0)
+}
+
+/// The hosts' clocks are so far ahead of this server's. While that is as far as it has gone back, it is slow, however
+/// long that lasts. By its own readings alone, its return could not be told from an outage.
+pub fn compare_with_hosts(db: &Connection, at: Timestamp, ahead_ms: i64) -> Result<()> {
+    db.execute(
+        "UPDATE setback SET believed_ms = iif(abs(from_ms - to_ms - ?2) <= ?3 + ?2 / 10, max(from_ms, ?1), from_ms)
+         WHERE NOT was_fast",
+        [at.as_millisecond() + WITNESS_MS, ahead_ms, DRIFT_MS],
+    )?;
+    Ok(())
 }
 
 /// The `rises` are being filed under `at`.

@@ -243,6 +243,11 @@ fn a_slow_clock_moves_no_earlier_traffic_although_the_server_was_once_down_for_l
 
 /// The clock is off by each of these minutes in turn, for so many seconds, while a meter rises by one byte at each reading.
 fn ledger_under(eras: &[(i64, u64)], restarts: bool) -> (Connection, u64) {
+    ledger_beside_hosts(eras, restarts, false)
+}
+
+/// The same, and the hosts may tell the right time.
+fn ledger_beside_hosts(eras: &[(i64, u64)], restarts: bool, hosts_tell: bool) -> (Connection, u64) {
     let (db, mut bytes) = (ledger_of(&[(0, 7, 0, 0)]), 0);
     let (mut started, mut now) = (0, 0);
     for &(minutes, seconds) in eras {
@@ -258,6 +263,9 @@ fn ledger_under(eras: &[(i64, u64)], restarts: bool) -> (Connection, u64) {
             let meter =
                 Meter { id: 7, port: Uuid::max(), payer: None, scope: Scope::Ipv6, age_ms, totals };
             add(&db, vec![meter], Reading { time_of_day, uptime }, Duration::ZERO).unwrap();
+            if hosts_tell {
+                compare_with_hosts(&db, time_of_day, -60_000 * minutes).unwrap();
+            }
         }
     }
     (db, bytes)
@@ -269,9 +277,12 @@ fn any_three_wrong_clocks_in_a_row_leave_all_traffic_in_the_present_hour() {
     let mut wrong = Vec::new();
     for (number, restarts) in (0..125).flat_map(|it| [(it, false), (it, true)]) {
         let minutes = [0, offset(number), offset(number / 5), offset(number / 25), 0];
-        let (db, bytes) = ledger_under(&minutes.map(|it| (it, 20)), restarts);
-        if [sent(&db, 0, 1, 9), sent(&db, -3, 4, 9)] != [bytes; 2] {
-            wrong.push((minutes, restarts));
+        for hosts_tell in [false, true] {
+            let (db, bytes) =
+                ledger_beside_hosts(&minutes.map(|it| (it, 20)), restarts, hosts_tell);
+            if [sent(&db, 0, 1, 9), sent(&db, -3, 4, 9)] != [bytes; 2] {
+                wrong.push((minutes, restarts, hosts_tell));
+            }
         }
     }
     assert_eq!(wrong, []);
@@ -289,18 +300,20 @@ fn a_clock_that_was_fast_for_longer_than_its_offset_leaves_no_traffic_in_the_fut
 #[test]
 fn a_clock_that_was_slow_for_longer_than_its_offset_leaves_no_traffic_in_hours_that_had_ended() {
     let eras = [(0, 20), (-180, 20), (-180, 4 * 3_600), (-180, 20), (0, 20)];
-    let (db, bytes) = ledger_under(&eras, true);
-    assert_eq!(sent(&db, -3, 5, 9), bytes);
-    meshgate_testkit::expect_failure("a-clock-that-is-slow-for-long", || {
-        assert_eq!(sent(&db, -3, 0, 9), 0)
-    });
+    for restarts in [true, false] {
+        let (db, bytes) = ledger_beside_hosts(&eras, restarts, true);
+        assert_eq!([sent(&db, -3, 5, 9), sent(&db, -3, 0, 9)], [bytes, 0]);
+    }
 }
 
 /// Its readings are those of a clock that is slow for long, and is then set right.
 #[test]
 fn an_outage_moves_no_traffic_although_it_is_as_long_as_the_clock_was_once_fast() {
     let db = ledger_of(&[(0, 7, 0, 0)]);
-    (0..5).for_each(|at| read(&db, clocks(at - 3, at), (7, 0, 1 + at as u64)));
+    for at in 0..5 {
+        read(&db, clocks(at - 3, at), (7, 0, 1 + at as u64));
+        compare_with_hosts(&db, hour(at - 3), 0).unwrap();
+    }
     db.execute("UPDATE opening SET uptime_ms = NULL", []).unwrap();
     read(&db, clocks(4, 0), (7, -7, 5));
     assert_eq!([sent(&db, -3, 2, 9), sent(&db, 2, 9, 9)], [5, 0]);
