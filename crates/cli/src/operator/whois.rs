@@ -41,16 +41,26 @@ pub async fn run(Args { address, at, within, output, connection }: Args) -> Resu
     let request = Request::get_with("/meshgate/v1/whois", parameters);
     let ask = async |server| client.attempt(server, &request).await.into_result()?.json::<Whois>();
     let answers = join_all((0..client.urls().len()).map(ask)).await;
-    let others = Vec::from_iter(answers.iter().flatten().filter(|it| it.certain).cloned());
-    let rank = |it: &Result<Whois, _>| it.as_ref().ok().map(|it| (it.certain, it.holders.len()));
-    let mut whois =
-        answers.into_iter().rev().max_by_key(rank).context("no API server is given")??;
-    // Servers differ only if a clock was wrong.
-    if others.iter().any(|it| !it.names_the_same_as(&whois)) {
-        (whois.certain, whois.holders) = (false, Whois::holders_of(others));
-    }
+    let whois = match answers.iter().flatten().next() {
+        Some(_) => join(answers.into_iter().flatten().collect()),
+        None => answers.into_iter().next().transpose()?,
+    };
+    let whois = whois.context("no API server is given")?;
     output.print(&whois, render)?;
     Ok(!whois.holders.is_empty())
+}
+
+/// The certain answers, if there are any and they agree. Otherwise any holder that one of them names is possible.
+fn join(mut answers: Vec<Whois>) -> Option<Whois> {
+    if answers.iter().any(|it| it.certain) {
+        answers.retain(|it| it.certain);
+    }
+    let fullest = answers.iter().rev().max_by_key(|it| it.holders.len())?.clone();
+    // Certain ones differ only if a clock was wrong.
+    Some(match fullest.certain && answers.iter().all(|it| it.names_the_same_as(&fullest)) {
+        true => fullest,
+        false => Whois { certain: false, holders: Whois::holders_of(answers), ..fullest },
+    })
 }
 
 fn render(Whois { at, certain, holders }: &Whois) -> String {
@@ -81,5 +91,32 @@ fn render(Whois { at, certain, holders }: &Whois) -> String {
         (table, false) => format!(
             "{table}\nUNCERTAIN: these had it before or after {at}. The logs have a gap there or differ, or agents were behind."
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn answer(certain: bool, projects: &[u128]) -> Whois {
+        let holder = |&project: &u128| {
+            json!({"prefix": "198.18.0.1/32", "kind": "floating_ip", "project": project.to_string(), "name": "",
+                "id": uuid::Uuid::from_u128(project), "device_id": "", "since": project.to_string()})
+        };
+        let holders = Vec::from_iter(projects.iter().map(holder));
+        serde_json::from_value(json!({"at": "", "certain": certain, "holders": holders})).unwrap()
+    }
+
+    #[test]
+    fn every_possible_holder_is_named_unless_the_certain_servers_agree() {
+        let joined = |answers: [Whois; 2]| {
+            let Whois { certain, holders, .. } = join(answers.into()).unwrap();
+            (certain, String::from_iter(holders.into_iter().map(|it| it.assignment.project)))
+        };
+        assert_eq!(joined([answer(false, &[1, 3]), answer(false, &[2])]), (false, "123".into()));
+        assert_eq!(joined([answer(false, &[1, 3]), answer(true, &[2])]), (true, "2".into()));
+        assert_eq!(joined([answer(true, &[1]), answer(true, &[2])]), (false, "12".into()));
     }
 }
