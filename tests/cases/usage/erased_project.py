@@ -1,6 +1,10 @@
 #!/usr/bin/env python3
-"""While the billing server is down, a new project runs VMs, and a restore erases it. In the control it is in the backup."""
+"""While the billing server is down, a new project runs VMs, and a restore erases it. In the control it is in the backup.
 
+With `wiped`, the store has lost its disks before that restore.
+"""
+
+import sys
 import time
 
 from rig import tools
@@ -16,7 +20,10 @@ def case():
     if tools.CONTROL:
         cloud.backup()
     tools.send(lab.vm("spare", network, "h0"), lab.vm("spare", network, "h1"))
-    tools.restore(lab, f"--replace {tools.save_fleet(lab)}")
+    fleet = tools.save_fleet(lab)
+    if "wiped" in sys.argv:
+        lab.lose_store_disks()
+    tools.restore(lab, f"--replace {fleet}")
     down.end()
     lab.well("a0")
     time.sleep(2)

@@ -18,6 +18,7 @@
 
 mod contested;
 mod erased;
+mod erased_projects;
 mod follow;
 mod global;
 mod hold_down;
@@ -41,6 +42,7 @@ mod view;
 mod write;
 
 pub use erased::{account_for_epoch, doubt_segments, keep_upgrade};
+pub use erased_projects::keep_projects;
 pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
 pub use meshgate_model::Shares;

@@ -312,7 +312,7 @@ impl Ledger {
         let (mut projects, mut unknown) = (HashMap::new(), Vec::new());
         with_effort(Effort::Heavy, || {
             for port in ports {
-                let of_payer = || Some(view.tenant(*payers.get(&port)?)?.head().project.as_str());
+                let of_payer = || view.project_of_tenant(*payers.get(&port)?);
                 match project_of(&view, port).or_else(of_payer) {
                     Some(project) => _ = projects.insert(port, project.to_owned()),
                     None => unknown.push(port),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use meshgate_model::{Epoch, Snapshot, restore::knows_fleet};
 use meshgate_telemetry::tell;
-use meshgate_writer::{FleetChanges, View, keep_upgrade};
+use meshgate_writer::{FleetChanges, View, keep_projects, keep_upgrade};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
@@ -84,6 +84,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     {
         view.annotate(&mut snapshot);
         keep_upgrade(&live, &mut snapshot);
+        keep_projects(&live, &mut snapshot);
     }
     let claim = Claim::new(client);
     let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, old).await?;
