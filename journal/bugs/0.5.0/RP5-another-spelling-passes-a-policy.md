@@ -1,0 +1,10 @@
+# RP5. Another spelling of a path passed a `REJECT` policy
+
+- **Found by** an outside test that played other operators' reports.
+- **Seen:** a policy rejected `/admin`. `/%61dmin`, `/./admin` and `/open/../admin` reached the member. So did the hosts `admin.example.` and `admin.example:`.
+- **Cause:** rules compared the path as it came.
+- **Fix:** rules compare the normal form, and the member gets the path as it came. That alone would open the opposite hole: `/admin/../open` is `/open` to the proxy, and `/admin/...` to most frameworks. So a path with `%`, `/.`, `//`, `\`, `;` or `#` is also read literally, and as file servers read it, and is rejected if any reading is.
+- **Test:** `no_spelling_of_a_path_or_a_host_passes_a_policy_and_the_member_gets_it_as_it_came`.
+- **Cost:** such a path takes up to three passes over the policies. Others take one more search. An inverted rule can now reject `a%2Fb`, which it reads as two segments too.
+
+Two wrong guesses. Decoding every rule's value would have made a search for `%2e` reject every dot. And HAProxy 2.6 takes `normalize-uri percent-decode-unreserved if ...` without a word, and then does something else: only the `strict` form takes a condition.
