@@ -88,11 +88,28 @@ impl Report {
 
     /// A reader sees all of it, or what was there before.
     pub(super) fn write(&self, path: &Path) -> io::Result<()> {
-        let draft = path.with_extension(format!("{:x}", rand::random::<u64>()));
-        let mut file = create_readable(&draft)?;
-        let written =
-            file.write_all(&serde_json::to_vec(self)?).and_then(|()| fs::rename(&draft, path));
-        written.inspect_err(|_| drop(fs::remove_file(&draft)))
+        self.draft(path)?.put_at(path)
+    }
+
+    pub(super) fn draft(&self, path: &Path) -> io::Result<Draft> {
+        let draft = Draft(path.with_extension(format!("{:x}", rand::random::<u64>())));
+        create_readable(&draft.0)?.write_all(&serde_json::to_vec(self)?)?;
+        Ok(draft)
+    }
+}
+
+/// A report's next content, in a file beside it.
+pub(super) struct Draft(PathBuf);
+
+impl Draft {
+    pub fn put_at(self, path: &Path) -> io::Result<()> {
+        fs::rename(&self.0, path)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
     }
 }
 

@@ -16,7 +16,7 @@ use mio::Registry;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use uuid::Uuid;
 
-use super::{ProcessHandle, Report, ReportedDevice};
+use super::{ProcessHandle, Report, ReportedDevice, report::Draft};
 use crate::net::Source;
 
 /// The report of a run that has ended waits this long to be taken. The guest's TCP connections, to which it
@@ -40,6 +40,8 @@ struct Entry {
     /// `None` once it has ended.
     process: Option<ProcessHandle>,
     read_at: Instant,
+    /// What the file is to say once the datapath has saved what was taken.
+    draft: Option<Draft>,
 }
 
 /// A device that a hypervisor holds.
@@ -137,7 +139,7 @@ impl Reports {
         }
         let process = report.process.open()?;
         process.iter().try_for_each(|it| Source::Links.watch(it, &self.registry))?;
-        let entry = Entry { report, written, process, read_at: Instant::now() };
+        let entry = Entry { report, written, process, read_at: Instant::now(), draft: None };
         self.entries.insert(path.to_owned(), entry);
         Ok(())
     }
@@ -179,11 +181,21 @@ impl Reports {
                 it.opened_as.is_none() || it.name != name && tun::index(&it.name).is_some()
             });
             devices.push(ReportedDevice { name, ifindex, taken: true, opened_as: Some(nic.id) });
-            if let Err(error) = entry.report.write(path) {
-                tracing::warn!(path = %path.display(), %error, "cannot add to a report; check --runs");
-            }
+            entry.write_draft(path);
         }
         (known != Some(entry.report.run.for_datapath())).then(|| (entry.take(path, is_it), process))
+    }
+
+    /// Call it once the datapath has saved the runs that were taken, and before it passes another frame.
+    /// If the agent is killed sooner, those runs have done nothing here, and the next agent may believe their starts.
+    pub fn mark_taken(&mut self) {
+        for (path, entry) in &mut self.entries {
+            if let Some(Err(error)) = entry.draft.take().map(|draft| draft.put_at(path)) {
+                tracing::warn!(path = %path.display(), %error, "cannot mark a report; check --runs");
+                // A start must not be believed twice.
+                let _ = fs::remove_file(path);
+            }
+        }
     }
 
     /// The UUID of the guest in a reported run.
@@ -212,16 +224,21 @@ impl Reports {
 }
 
 impl Entry {
-    /// Gives the start only the first time, and only once the file says that it has been taken.
+    /// Gives the start only the first time, and only if the file can be [made to say so](Reports::mark_taken).
     fn take(&mut self, path: &Path, is_it: impl Fn(&ReportedDevice) -> bool) -> Run {
         let device = self.report.devices.iter_mut().find(|device| is_it(device));
         let is_first = device.is_some_and(|device| !std::mem::replace(&mut device.taken, true));
-        let complain = |error: &io::Error| {
-            tracing::warn!(path = %path.display(), %error, "cannot take a report; check --runs");
-        };
-        let counts = is_first && self.report.write(path).inspect_err(complain).is_ok();
+        let counts = is_first && self.write_draft(path);
         let start = if counts { self.report.start.for_datapath() } else { Start::Unknown };
         Run { name: self.report.run.for_datapath(), start }
+    }
+
+    /// Returns whether it could.
+    fn write_draft(&mut self, path: &Path) -> bool {
+        let complain = |error: &io::Error| {
+            tracing::warn!(path = %path.display(), %error, "cannot change a report; check --runs");
+        };
+        self.report.draft(path).inspect_err(complain).map(|it| self.draft = Some(it)).is_ok()
     }
 }
 

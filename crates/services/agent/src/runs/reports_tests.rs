@@ -48,7 +48,9 @@ impl Site {
 
 fn take(reports: &mut Reports, nic: Nic<'_>) -> Option<Run> {
     reports.read_new();
-    reports.take(nic, None).map(|(run, _)| run)
+    let run = reports.take(nic, None).map(|(run, _)| run);
+    reports.mark_taken();
+    run
 }
 
 fn unknown(run: Run) -> Option<Run> {
@@ -103,6 +105,7 @@ fn the_report_of_a_run_that_has_ended_names_no_device_and_is_kept_until_taken() 
         assert_eq!(take(&mut reports, Nic { server: Some(Uuid::max()), ..NIC }), None);
         assert_eq!(reports.take_past(device), [run]);
         assert_eq!(reports.take_past("tap1"), []);
+        reports.mark_taken();
         reports.tidy();
     }
     assert_eq!(fs::read_dir(site.folder()).unwrap().count(), 0);
@@ -120,9 +123,21 @@ fn a_boot_that_cannot_be_marked_as_taken_counts_as_unknown() {
     let site = Site::new();
     let run = site.report(Origin::Booted, process::id());
     let mut reports = site.start_agent();
-    let path = Report::files_in(&site.folder()).next().unwrap();
-    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    fs::remove_dir_all(site.folder()).and_then(|()| fs::write(site.folder(), "")).unwrap();
     assert_eq!(take(&mut reports, NIC), unknown(run));
+}
+
+#[test]
+fn an_agent_that_is_killed_before_it_has_saved_a_start_leaves_that_to_the_next() {
+    let site = Site::new();
+    let run = site.report(Origin::From(Name::first("b")), process::id());
+    let mut killed = site.start_agent();
+    for name in ["tap1", "tap2"] {
+        assert_eq!(killed.take(Nic { name, ..NIC }, None).unwrap().0, run);
+    }
+    std::mem::forget(killed);
+    assert_eq!(take(&mut site.start_agent(), NIC), Some(run));
+    assert_eq!(take(&mut site.start_agent(), NIC), unknown(run));
 }
 
 #[test]
@@ -159,5 +174,6 @@ fn a_report_that_a_later_host_asks_for_is_taken_once() {
     assert_eq!(reports.take_by_id("tap3", run.name.id), None);
     assert_eq!(reports.take_by_id("tap1", run.name.id), Some(run));
     assert_eq!(reports.take_by_id("tap1", run.name.id), None);
+    reports.mark_taken();
     assert_eq!(take(&mut site.start_agent(), NIC), unknown(run));
 }

@@ -49,6 +49,8 @@ impl Taps {
         if !mem::take(&mut self.must_match_reports) {
             return changes;
         }
+        // For what `take_report` has given.
+        self.reports.mark_taken();
         self.reports.tidy();
         let has_reports = !self.reports.is_empty();
         for &port in self.numbers.keys().chain(&self.missing).take_while(|_| has_reports) {
@@ -64,10 +66,17 @@ impl Taps {
         changes
     }
 
+    /// The datapath has been told of all the [changes](Self::guest_changes) so far.
+    pub fn confirm_guest_changes(&mut self) {
+        self.reports.mark_taken();
+    }
+
     /// See [`Sink::take_report`](meshgate_datapath::Sink::take_report).
     pub fn take_report(&mut self, port: ObjectRef, id: u64) -> Option<Run> {
-        self.must_match_reports |= self.reports.read_new();
-        self.reports.take_by_id(&self.names.of(port), id)
+        let has_news = self.reports.read_new();
+        let run = self.reports.take_by_id(&self.names.of(port), id);
+        self.must_match_reports |= has_news || run.is_some();
+        run
     }
 
     /// A port's `device_id` may have changed or been confirmed, and so lead to a report.

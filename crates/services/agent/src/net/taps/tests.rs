@@ -139,7 +139,9 @@ impl Site {
     }
 
     fn changes(&mut self) -> Vec<GuestChange> {
-        self.taps.guest_changes(|_| None).into_iter().map(|(_, change)| change).collect()
+        let changes = self.taps.guest_changes(|_| None);
+        self.taps.confirm_guest_changes();
+        changes.into_iter().map(|(_, change)| change).collect()
     }
 
     /// Lets the agent work until it attaches a guest. Also gives the changes before that.

@@ -14,6 +14,7 @@ impl HostShell {
     pub(super) fn follow_guests(&mut self, now: Duration, uplink: &mut Uplink) {
         let taps = self.vms.taps.as_mut().filter(|taps| taps.has_guest_changes());
         let changes = taps.map(|taps| taps.guest_changes(|port| self.host.server_of(port)));
+        let has_changes = changes.is_some();
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         for (port, change) in changes.into_iter().flatten() {
             tracing::debug!(port = %port.uuid(), ?change, "guest changed");
@@ -22,6 +23,9 @@ impl HostShell {
                 GuestChange::Detached => self.host.detach(port, now, &mut out),
                 GuestChange::Past(run) => _ = self.host.note_past_run(port, run, now, &mut out),
             }
+        }
+        if let Some(taps) = self.vms.taps.as_mut().filter(|_| has_changes) {
+            taps.confirm_guest_changes();
         }
         for (port, guest) in mem::take(&mut self.vms.arrived) {
             self.attach_emulated(port, Some(guest), now, uplink);
