@@ -7,8 +7,7 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{
-    Format, Formats, Host, HostId, HostRef, ObjectRef, Segment, TenantId, Version,
-    proxy::ProxyReport,
+    Format, Formats, Host, HostId, HostRef, ObjectRef, Segment, TenantId, proxy::ProxyReport,
 };
 use uuid::Uuid;
 
@@ -357,9 +356,9 @@ pub trait Claims {
         true
     }
 
-    /// Whether the ranges that this tenant gave up in version `released` may have a new owner: every
+    /// Whether the ranges that this tenant has given up may have a new owner: every
     /// gateway has confirmed the release, and a hold-down has passed.
-    fn is_cleared(&self, _released: Version) -> bool {
+    fn is_cleared(&self, _retired: &crate::state::RetiredRanges, _tenant: &Tenant) -> bool {
         false
     }
 

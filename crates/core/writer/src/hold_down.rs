@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::Vector;
 use meshgate_model::{MIN_HOLD_DOWN, RANGE_REST};
+use meshgate_neutron::{Tenant, state::RetiredRanges};
 
 use crate::view::Watermark;
 
@@ -24,9 +25,9 @@ const STEPS: u32 = 64;
 pub(crate) struct HoldDowns {
     /// Before anything is granted after a restore.
     pub in_flight: HoldDown,
-    /// Before a NAT range goes to another VM of the same tenant.
+    /// Before a NAT range goes to another VM of the same project.
     pub ranges: HoldDown,
-    /// Before an address goes to another tenant.
+    /// Before an address or a NAT range goes to another project.
     pub addresses: HoldDown,
 }
 
@@ -41,6 +42,12 @@ impl HoldDowns {
             ranges: at_most(RANGE_REST),
             addresses: at_most(time),
         }
+    }
+
+    /// Whether these ranges of the tenant's may have a new owner.
+    pub fn have_cleared(&self, retired: &RetiredRanges, tenant: &Tenant) -> bool {
+        let rest = if retired.may_change_projects(tenant) { &self.addresses } else { &self.ranges };
+        rest.passed.covers(tenant.id(), retired.released)
     }
 
     /// Lets time pass. `confirmed` is what every gateway has confirmed by now.

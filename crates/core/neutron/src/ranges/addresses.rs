@@ -151,11 +151,22 @@ fn add(
     Some(())
 }
 
+/// Begins the quarantine of these ranges. It takes the place of the `earlier` records', which they cover.
+pub(super) fn retire(edit: &mut Edit<'_>, ranges: Vec<NatRange>, earlier: Vec<Id>) {
+    let was_shared = edit.has_ties()
+        || earlier.iter().any(|&id| edit.get::<RetiredRanges>(id).is_some_and(|it| it.was_shared));
+    earlier.into_iter().for_each(|id| edit.remove(id));
+    if !ranges.is_empty() {
+        let (id, released) = (edit.take_id(), edit.version());
+        edit.put(id, RetiredRanges { released, ranges, was_shared, unknown: Default::default() });
+    }
+}
+
 /// Frees the oldest retired ranges, up to `most` records, if their quarantine is over. Then
 /// releases the addresses that their routers can do without.
 pub fn reclaim(edit: &mut Edit<'_>, most: usize) {
     let cleared = (edit.all::<RetiredRanges>().take(most))
-        .take_while(|(_, retired)| edit.claims.is_cleared(retired.released));
+        .take_while(|(_, retired)| edit.claims.is_cleared(retired, edit));
     let (mut records, mut routers) = (Vec::new(), BTreeSet::new());
     for (id, retired) in cleared {
         records.push(id);
@@ -213,12 +224,13 @@ pub(crate) fn floating_ip_deleted(edit: &mut Edit<'_>, address: IpAddr) {
     let range = |(first, last)| NatRange { id: Id(0), router, address, first, last, state };
     let ranges = [RESERVED_PORTS.into_inner(), (FIRST_PORT as u16, u16::MAX)].map(range).to_vec();
     // One record for each address, however often it is taken and released.
+    let mut earlier = Vec::new();
     if edit.nat_space.of(address).free < Blocks::ALL {
-        let earlier = edit.all::<RetiredRanges>().filter(|(_, it)| it.ranges == ranges);
-        Vec::from_iter(earlier.map(|(id, _)| id)).into_iter().for_each(|id| edit.remove(id));
+        earlier.extend(
+            edit.all().filter(|it: &(_, &RetiredRanges)| it.1.ranges == ranges).map(|it| it.0),
+        );
     }
-    let (id, released) = (edit.take_id(), edit.version());
-    edit.put(id, RetiredRanges { released, ranges, unknown: Default::default() });
+    retire(edit, ranges, earlier);
 }
 
 /// Releases the further addresses of a router that has been put without a gateway, and whose
@@ -229,9 +241,6 @@ pub(crate) fn gateway_cleared(edit: &mut Edit<'_>, router: Id, taken: Vec<NatRan
     let addresses: BTreeSet<_> = taken.iter().map(|range| range.address).collect();
     let is_covered = |range: &NatRange| addresses.contains(&range.address);
     let covered = edit.all::<RetiredRanges>().filter(|(_, r)| r.ranges.iter().all(is_covered));
-    covered.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| edit.remove(id));
-    if !taken.is_empty() {
-        let (id, released) = (edit.take_id(), edit.version());
-        edit.put(id, RetiredRanges { released, ranges: taken, unknown: Default::default() });
-    }
+    let covered = Vec::from_iter(covered.map(|(id, _)| id));
+    retire(edit, taken, covered);
 }

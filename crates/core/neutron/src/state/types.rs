@@ -673,9 +673,19 @@ pub struct RetiredRanges {
     /// The ranges.
     #[schema(2)]
     pub ranges: Vec<model::NatRange>,
+    /// The tenant had [ties](super::Tenant::has_ties) to other projects then, so they may have been one of theirs.
+    #[schema(3)]
+    pub was_shared: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+impl RetiredRanges {
+    /// Whether their next VM may be of another project than their last. They then rest as long as an address does.
+    pub fn may_change_projects(&self, tenant: &super::Tenant) -> bool {
+        self.was_shared || tenant.has_ties()
+    }
 }
 
 /// The limits that an admin set for this tenant. A negative one is no limit.

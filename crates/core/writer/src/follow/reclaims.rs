@@ -37,8 +37,9 @@ impl Reclaims {
     pub fn next_round(&mut self, view: &View) -> Vec<TenantId> {
         self.round = (self.round + 1) % ROUNDS;
         let is_due = |id: &TenantId| {
-            let oldest = view.tenant(*id).and_then(|tenant| tenant.all::<RetiredRanges>().next());
-            oldest.is_some_and(|(_, old)| view.hold_downs.ranges.passed.covers(*id, old.released))
+            let Some(tenant) = view.tenant(*id) else { return false };
+            let oldest = tenant.all::<RetiredRanges>().next();
+            oldest.is_some_and(|(_, old)| view.hold_downs.have_cleared(old, tenant))
         };
         let in_turn = self.tenants.iter().copied().filter(|id| id.0 % ROUNDS == self.round);
         in_turn.filter(is_due).collect()

@@ -14,9 +14,9 @@ use ipnet::IpNet;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
     ClaimError, ClaimLimits, Claims, Draft, Ipv6Request, PrefixRequest, PublicSubnet, Resource,
-    Reusable, Shared, Withheld,
+    Reusable, Shared, Tenant, Withheld,
     ranges::RangeSizes,
-    state::{Ipv4Pool, Port},
+    state::{Ipv4Pool, Port, RetiredRanges},
 };
 
 use super::{facts::Facts, prefixes::Prefixes};
@@ -460,8 +460,8 @@ impl Claims for Addresses<'_> {
         self.context.view.have_ports_cleared()
     }
 
-    fn is_cleared(&self, released: Version) -> bool {
-        self.context.view.hold_downs.ranges.passed.covers(self.tenant, released)
+    fn is_cleared(&self, retired: &RetiredRanges, tenant: &Tenant) -> bool {
+        self.context.view.hold_downs.have_cleared(retired, tenant)
     }
 
     fn range_sizes(&self) -> RangeSizes {
