@@ -192,6 +192,16 @@ pub trait Cloud: Site {
         self.tenants().iter().flat_map(of).collect()
     }
 
+    /// `false` until upkeep has written the records that earlier releases may have failed to leave.
+    fn has_recorded_servers(&self) -> bool {
+        true
+    }
+
+    /// Those that it has yet to write for this network.
+    fn unrecorded_servers(&self, _network: ObjectRef) -> Vec<FormerServer> {
+        Vec::new()
+    }
+
     /// Whether [`namers_of_server`](Self::namers_of_server) knows all that was saved before this record.
     fn has_seen(&self, record: ObjectRef, _of: &FormerServer) -> bool {
         self.tenant(record.tenant).is_some_and(|it| it.resource(record.id).is_some())

@@ -52,7 +52,7 @@ pub use seen::Seen;
 pub use settings::Settings;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
-    ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,
+    ANSWER_TIME, Answer, Chore, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,
     Overloaded, Position, Scheduler, Scope, Share, Step, Work, Write, WriteQueue, check_fleet,
-    rehearse_import, set_fleet,
+    refused_chores, rehearse_import, set_fleet,
 };

@@ -75,24 +75,25 @@ impl View {
     /// The records that earlier releases may have failed to leave, each after the tenant that should store it.
     /// Nobody knows whether a free address has had a server, so each that is named counts as one.
     pub(crate) fn unrecorded_servers(&self) -> Vec<(TenantId, FormerServer)> {
-        let (settings, mut found) = (Settings::default(), BTreeMap::new());
-        let cloud = self.as_cloud(&settings);
         let owners = self.tenants().take_while(|_| !self.has_recorded_servers);
-        for owner in owners.filter(|it| it.has_ties() || it.has_external_networks()) {
-            for (_, Subnet { object, .. }) in owner.all() {
-                let network = owner.object_ref(object.network);
-                let recorded = cloud.former_servers(network).into_iter().map(|it| it.1.address);
-                let recorded = BTreeSet::from_iter(recorded);
-                let named = self.named_servers.within(object.cidr);
-                for (address, namer) in named.filter(|it| !recorded.contains(&it.0)) {
-                    let record = self.presumed(owner, network, address, namer);
-                    let record =
-                        record.filter(|it| former_servers::is_named(&cloud, (it.0, &it.1)));
-                    found.extend(record.map(|it| ((network, address), it)));
-                }
-            }
-        }
-        found.into_values().collect()
+        let owners = owners.filter(|it| it.has_ties() || it.has_external_networks());
+        let networks = owners.flat_map(|it| it.all::<Network>().map(|(id, _)| it.object_ref(id)));
+        networks.flat_map(|it| self.unrecorded_on(it)).collect()
+    }
+
+    pub(crate) fn unrecorded_on(&self, network: ObjectRef) -> Vec<(TenantId, FormerServer)> {
+        let owner = self.tenant(network.tenant).filter(|_| !self.has_recorded_servers);
+        let Some(owner) = owner else { return Vec::new() };
+        let settings = Settings::default();
+        let cloud = self.as_cloud(&settings);
+        let recorded = cloud.former_servers(network).into_iter().map(|it| it.1.address);
+        let recorded = BTreeSet::from_iter(recorded);
+        let ranges = owner.naming::<Subnet>(network.id).map(|it| it.1.object.cidr);
+        let named = ranges.flat_map(|it| self.named_servers.within(it));
+        let records = (named.filter(|it| !recorded.contains(&it.0)))
+            .filter_map(|(address, namer)| self.presumed(owner, network, address, namer))
+            .filter(|it| former_servers::is_named(&cloud, (it.0, &it.1)));
+        BTreeMap::from_iter(records.map(|it| (it.1.address, it))).into_values().collect()
     }
 
     /// `None` unless the address is free. A public one counts against the quota of the project that names it.

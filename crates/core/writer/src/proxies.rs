@@ -8,7 +8,7 @@ use std::{
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{
-    Change, HostId, HostRef, Id, Object, ObjectRef, TenantId, Version, proxy::ProxyReport,
+    Change, Host, HostId, HostRef, Id, Object, ObjectRef, TenantId, Version, proxy::ProxyReport,
 };
 use meshgate_neutron::{
     Fitness, ProxyHost, Tenant, due_proxies,
@@ -89,6 +89,16 @@ impl View {
             })
         };
         marked.filter_map(describe).collect()
+    }
+
+    /// The hosts that still have proxies although they take none, each with how many.
+    pub fn unmarked_proxy_hosts(&self) -> impl Iterator<Item = (HostId, &Host, u32)> {
+        self.proxies.by_host.iter().filter_map(|(&id, &count)| {
+            match self.tenant(TenantId::FLEET)?.get(Id(id.0))? {
+                Object::Host(host) if host.proxies == 0 => Some((id, host, count)),
+                _ => None,
+            }
+        })
     }
 
     /// Whether a host runs proxies, be it marked or not.

@@ -11,7 +11,7 @@ pub use caller::{Caller, Role};
 pub use error::Error;
 pub(crate) use fields::{Field, Fields, MAX_TEXT_CHARS, excerpt};
 pub use method::Method;
-pub(crate) use query::Query;
+pub(crate) use query::{MARKER_TIME, Query};
 pub use response::Response;
 pub(crate) use response::to_json;
 

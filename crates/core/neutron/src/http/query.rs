@@ -9,9 +9,12 @@ use super::{Error, Result};
 /// Each costs a comparison for every resource listed. Nova sends up to 150 ids at a time.
 const MAX_PARAMETERS: usize = 256;
 
+/// Keeps a list's default order from page to page: the marker's id, `@`, and when that was created if the order is by age.
+pub const MARKER_TIME: &str = "marker_time";
+
 /// Parameters that shape a list and filter nothing.
-const NOT_FILTERS: [&str; 7] =
-    ["fields", "limit", "marker", "page_reverse", "sort_dir", "sort_key", "verbose"];
+const NOT_FILTERS: [&str; 8] =
+    ["fields", "limit", "marker", MARKER_TIME, "page_reverse", "sort_dir", "sort_key", "verbose"];
 
 /// Each parameter with its values, in the order given.
 #[derive(Clone, Debug, Default)]
@@ -98,12 +101,15 @@ impl Query {
     }
 
     /// The same query for the page after `marker`, or the one before it. Without one, for the first or the last.
-    pub fn for_page(&self, markers: Vec<String>, before: bool) -> String {
+    pub fn for_page(&self, markers: Vec<String>, time: Option<String>, before: bool) -> String {
         let mut text = form_urlencoded::Serializer::new(String::new());
-        for (name, values) in self.iter().filter(|(n, _)| !["marker", "page_reverse"].contains(n)) {
+        for (name, values) in
+            self.iter().filter(|(n, _)| !["marker", MARKER_TIME, "page_reverse"].contains(n))
+        {
             text.extend_pairs(values.iter().map(|value| (name, value)));
         }
         text.extend_pairs(markers.into_iter().map(|marker| ("marker", marker)));
+        text.extend_pairs(time.map(|it| (MARKER_TIME, it)));
         text.extend_pairs(before.then_some(("page_reverse", "True")));
         text.finish()
     }

@@ -39,6 +39,14 @@ pub fn record(edit: &mut Edit<'_>, server: FormerServer) {
     edit.put(id, server);
 }
 
+/// What those among these ids take. They are no project's doing, so a write that frees room otherwise counts as one that does.
+pub fn bytes_of(tenant: &Tenant, ids: impl Iterator<Item = Id>) -> usize {
+    ids.take_while(|_| tenant.count(Kind::FormerServer) > 0)
+        .filter(|&it| tenant.get::<FormerServer>(it).is_some())
+        .map(|it| tenant.bytes_to_write(it))
+        .sum()
+}
+
 /// A tenant's records that keep nothing any more.
 pub fn void<'a>(cloud: &'a dyn Cloud, tenant: &'a Tenant) -> impl Iterator<Item = Id> {
     let all = tenant.all::<FormerServer>();
@@ -121,8 +129,11 @@ pub(crate) fn is_kept(edit: &Edit<'_>, network: Id, address: IpAddr, from: Tenan
 /// The addresses of an external network that are kept from a project. A released address rests for longer than its
 /// record takes to reach every server.
 pub(crate) fn kept_public(edit: &Edit<'_>, network: ObjectRef, from: TenantId) -> Vec<IpAddr> {
-    let all = edit.others(Guard::Needless).former_servers(network).into_iter();
-    all.filter(|(record, it)| keeps(edit, (*record, it), from)).map(|it| it.1.address).collect()
+    let cloud = edit.others(Guard::Needless);
+    let recorded = cloud.former_servers(network).into_iter();
+    let recorded = recorded.filter(|(record, it)| keeps(edit, (*record, it), from)).map(|it| it.1);
+    let unrecorded = cloud.unrecorded_servers(network).into_iter().filter(|it| it.holder != from);
+    recorded.chain(unrecorded).map(|it| it.address).collect()
 }
 
 /// The former floating IPs that the project of `home` keeps. They count against its quota.

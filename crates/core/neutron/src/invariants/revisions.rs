@@ -9,7 +9,7 @@ use meshgate_model::Id;
 
 use crate::{
     Edit, Resource, sharing,
-    state::{Port, Stored},
+    state::{Key, Kind, Port, Stored},
 };
 
 pub(super) fn raise(edit: &mut Edit<'_>) {
@@ -25,6 +25,15 @@ pub(super) fn raise(edit: &mut Edit<'_>) {
             if let Resource::Log(log) = resource {
                 changed.extend(sharing::logs::groups_with(edit, &log.object));
             }
+        }
+        // A public VIP's policy is that of its hidden floating IP.
+        if let (Some(Resource::FloatingIp(old)), Some(Resource::FloatingIp(new))) = (old, new)
+            && new.common.is_balancers
+            && old.qos_policy != new.qos_policy
+        {
+            changed.extend(
+                new.association.iter().flat_map(|it| edit.ids(Key::Names(it.port, Kind::Balancer))),
+            );
         }
         let [before, after] = [old, new].map(|it| it.map_or([None; 2], listed_by));
         let is_relisted = old.zip(new).is_some_and(|(old, new)| has_new_entry(old, new));
@@ -95,7 +104,15 @@ fn look_alike(old: &Resource, new: &Resource) -> bool {
 fn shown_of(port: &Port) -> impl PartialEq {
     let (it, detail) = (&port.object, port.object.detail.as_deref());
     (
-        (&port.common, &port.device_id, &port.device_owner, it.up, it.mac, &it.fixed_ips, &it.dns),
+        (
+            &port.common,
+            &port.device_id,
+            &port.device_owner,
+            port.is_set_up(),
+            it.mac,
+            &it.fixed_ips,
+            &it.dns,
+        ),
         // Clients see a host's name, and not which machine has it.
         (
             &port.active,
@@ -120,7 +137,8 @@ fn without_unshown(resource: &Resource) -> Resource {
         Resource::Subnet(it) => (it.uplink_port, it.object.users) = (None, None),
         Resource::Router(it) => it.object.public_address = None,
         Resource::Balancer(it) => {
-            (it.object.floating, it.last_way_port, it.draining) = (None, 0, Vec::new())
+            (it.object.floating, it.last_way_port, it.draining) = (None, 0, Vec::new());
+            (it.ways_epoch, it.awaits_ways) = Default::default();
         }
         Resource::Listener(it) => (it.object.pool, it.proxied) = (it.pool(), None),
         Resource::Monitor(it) => (it.object.up, it.is_left_to_proxies) = (it.is_up(), false),

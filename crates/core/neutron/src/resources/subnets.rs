@@ -186,6 +186,12 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         let message = format!("Current gateway ip {address} already in use by a router's port.");
         return Err(Error::conflict("GatewayIpInUse", message));
     }
+    if let Some(address) = subnet.object.gateway.filter(|&new| old_gateway != Some(new))
+        && is_public_and_held(edit, id, address)
+    {
+        let message = format!("{address} is in use by a port, a router or a floating IP.");
+        return Err(Error::conflict("IpAddressInUse", message));
+    }
     save(edit, id, subnet);
     Ok(())
 }
@@ -308,6 +314,22 @@ fn check_pools(subnet: &Subnet) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Hosts answer for an external subnet's `gateway_ip` themselves, so nothing else may have it.
+fn is_public_and_held(edit: &Edit<'_>, id: Id, address: IpAddr) -> bool {
+    let has_it = |tenant: &crate::Tenant| {
+        let mut routers = tenant.find::<crate::state::Router>(Key::PartOf(edit.object_ref(id)));
+        routers.any(|it| it.1.ipv6_address.is_some_and(|it| it.address == address))
+    };
+    match address {
+        IpAddr::V4(address) => is_claimed_except(edit, id, &|it| it != address),
+        IpAddr::V6(_) if !public::is_external(edit, id) => false,
+        IpAddr::V6(_) => {
+            edit.ids(Key::Address(id, address)).next().is_some()
+                || edit.external_users().iter().any(has_it)
+        }
+    }
 }
 
 /// Whether this is an external subnet of which some tenant holds an address.

@@ -54,6 +54,7 @@ impl Request {
             self.route.owner().is_some_and(|it| it.collection.kind == Kind::FloatingIp)
                 && cloud.tenant(target).is_some_and(|it| it.is_lender());
         may_lead_abroad
+            || self.port_to_inherit_from().is_some_and(|it| guest_with(cloud, it) != Some(None))
             || self.named_holder().is_some()
             || self.resources().into_iter().any(crosses)
     }
@@ -76,6 +77,11 @@ impl Request {
     /// Sends a member's write to the tenant that it names, if the member has business there or the write
     /// `was_answered` there. A stranger's stays in its own tenant to be refused, and costs the other nothing.
     pub fn route_in(&mut self, cloud: &dyn Cloud, was_answered: impl Fn(TenantId) -> bool) {
+        if let Some(port) = self.port_to_inherit_from() {
+            let answered = || cloud.tenants().iter().map(Tenant::id).find(|&it| was_answered(it));
+            self.holder = guest_with(cloud, port).unwrap_or_else(answered);
+            return;
+        }
         self.stays_home = self.asks_for_public_vip(cloud).is_some();
         let holder = self.named_holder().filter(|_| !self.stays_home);
         let Some(ObjectRef { tenant, id }) = holder else { return };
@@ -89,6 +95,17 @@ impl Request {
         let goes = was_answered(tenant)
             || !was_answered(own) && cloud.tenant(tenant).is_some_and(may_write);
         self.holder = goes.then_some(tenant);
+    }
+
+    /// The port of an admin's new floating IP that names no project. It belongs in the tenant of that port's project.
+    fn port_to_inherit_from(&self) -> Option<ObjectRef> {
+        let Route::Collection(of @ Collection { kind: Kind::FloatingIp, .. }, None) = self.route
+        else {
+            return None;
+        };
+        let first = *self.resources().first()?;
+        let inherits = self.caller.is_admin() && named_project(first).ok()?.is_none();
+        self.locate(parent(of, first).filter(|_| inherits)?)
     }
 
     /// Such a VIP is a floating IP, and so belongs in the tenant of its members.
@@ -200,6 +217,11 @@ pub(super) fn is_admins_own(
         || of.kind == Kind::Port && caller.is_service
         || matches!(of.kind, Kind::Port | Kind::Balancer)
             && network().is_some_and(|it| rbac::has_any(holder, it))
+}
+
+/// The tenant of a port's project, unless that stores the port. `None` if there is no such port.
+fn guest_with(cloud: &dyn Cloud, port: ObjectRef) -> Option<Option<TenantId>> {
+    Some(cloud.tenant(port.tenant)?.resource(port.id)?.guest())
 }
 
 fn parent<'a>(of: &Collection, fields: Fields<'a>) -> Option<&'a str> {

@@ -1,12 +1,14 @@
 //! Lists. [`select`] says which resources to look at, [`Order`] in which order, and [`Page`] how many.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::ObjectRef;
 use serde_json::Value;
 
 use super::{
     filter::Filters,
     order::{Order, SortKey, Tenants},
-    page::{Page, Row},
+    page::{DefaultOrder, Page, Row, created_at},
     read::{COSTLY_WEIGHT, Reader, weight},
     route::{Item, Route},
     select::{self, Selection, Selector},
@@ -16,9 +18,9 @@ use crate::{
     access::{Operation, authorize},
     catalog::{self, Column, Place, place_of},
     directory,
-    http::{Query, Result, to_json},
+    http::{MARKER_TIME, Query, Result, to_json},
     resources::{Collection, provider},
-    state::{Key, Kind},
+    state::Kind,
 };
 
 /// Neutron begins these lists anew at a marker that the caller cannot see. Others give 404.
@@ -53,7 +55,7 @@ pub fn read(
 ) -> Result<Response> {
     let (caller, query) = (&reader.request.caller, &reader.request.query);
     let filters = filters(query, of)?;
-    let page = Page::parse(
+    let mut page = Page::parse(
         query,
         |name| of.has_attribute(name),
         |id, by_id| match read_marker(reader, of, id, by_id) {
@@ -61,6 +63,8 @@ pub fn read(
             found => found.map(Some),
         },
     )?;
+    let is_default = page.order.is_empty() && under.is_none();
+    let age = if is_default { choose_default_order(reader, of, &mut page) } else { None };
     let catalog = &select::catalog(reader, of);
     let selector = Selector { reader, of, catalog };
     let (tenants, matches) = (&Tenants::new(selector), selector.select(&filters, under).matches);
@@ -87,9 +91,7 @@ pub fn read(
     let mut keys = Vec::from_iter(page.order.iter().map_while(sort_key));
     let by_rows = |places| page.sorted(places, row);
     let by_rows = (keys.len() < page.order.len()).then_some(&by_rows as _);
-    if page.order.is_empty() && under.is_none() {
-        keys.extend(by_age(reader, of, marker, page.backwards));
-    }
+    keys.extend(age);
     let order =
         Order { tenants, keys, by_rows, marker: marker.map(place_of), backwards: page.backwards };
     let rows = order.of(selector.search(&filters, matches)).filter_map(|it| row(&it));
@@ -102,56 +104,62 @@ pub fn read(
     Ok(page.respond(reader, &path, of.plural, rows))
 }
 
-/// The default order of a project that has some of this kind in another's tenant. Ids give their order only within one.
-fn by_age(
-    reader: Reader<'_>,
-    of: &Collection,
-    marker: Option<ObjectRef>,
-    backwards: bool,
-) -> Option<SortKey> {
+/// The projects whose resources are listed, if some of this kind may be in other projects' tenants.
+fn possible_guests<'a>(reader: Reader<'a>, of: &Collection) -> BTreeSet<&'a String> {
     let caller = &reader.request.caller;
-    let projects = match caller.is_admin() {
+    match caller.is_admin() {
+        _ if !of.may_be_guests() => BTreeSet::new(),
         true => select::named_projects(reader).collect(),
-        false => vec![&caller.project],
-    };
-    let tenants = projects
-        .iter()
-        .filter(|_| of.may_be_guests())
-        .flat_map(|it| select::tenants_of(reader, it));
-    let tenants = Vec::from_iter(tenants);
-    let is_guest = |project: &&String| {
+        false => BTreeSet::from([&caller.project]),
+    }
+}
+
+/// Ids give the order of age only within one tenant. So a project that has some of this kind in another's is listed by
+/// `created_at`. A later page has the order that its link says.
+fn is_by_age(reader: Reader<'_>, of: &Collection) -> bool {
+    let linked = reader.request.query.last(MARKER_TIME).map(|it| !it.ends_with('@'));
+    possible_guests(reader, of).into_iter().any(|project| {
         let guest = directory::tenant_id(project);
-        tenants
-            .iter()
-            .filter_map(|it| it.guests.get(&guest))
-            .any(|it| it.counts[of.kind as usize] > 0)
-    };
-    projects.iter().any(is_guest).then(|| {
-        let shared = if caller.is_admin() { Vec::new() } else { reader.cloud.external_tenants() };
-        let age =
-            marker.map_or(0, |it| age_of_marker(tenants.iter().chain(&shared), of, it, backwards));
-        SortKey { column: Column::CreatedAt, descends: false, marker: age.to_be_bytes()[..].into() }
+        let has_any =
+            |it: Tenant| it.guests.get(&guest).is_some_and(|it| it.counts[of.kind as usize] > 0);
+        linked.unwrap_or_else(|| select::tenants_of(reader, project).any(has_any))
     })
 }
 
-/// When a marker was created. For one that is gone, a time from which a page skips no row: that of its neighbour.
-fn age_of_marker<'a>(
-    mut tenants: impl Iterator<Item = &'a Tenant>,
+/// Returns the key of that order, unless it is that of places. A page whose marker is gone begins anew, unless its place
+/// in the last page's order is known.
+fn choose_default_order(
+    reader: Reader<'_>,
     of: &Collection,
-    marker: ObjectRef,
-    backwards: bool,
-) -> u64 {
-    let neighbour = |tenant: &Tenant| {
-        let mut ids = tenant.ids(Key::Kind(of.kind));
-        let id = match tenant.resource(marker.id) {
-            Some(_) => marker.id,
-            None if backwards => ids.find(|&it| it > marker.id)?,
-            None => ids.rfind(|&it| it < marker.id)?,
-        };
-        Some(tenant.resource(id)?.common()?.created_at)
+    page: &mut Page<'_>,
+) -> Option<SortKey> {
+    let projects = possible_guests(reader, of);
+    let home = directory::tenant_id(projects.first()?);
+    page.default_order = match is_by_age(reader, of) {
+        true => DefaultOrder::Age,
+        false if projects.len() > 1 => DefaultOrder::PlaceForNow,
+        false => DefaultOrder::Place,
     };
-    let own = tenants.find(|it| it.id() == marker.tenant);
-    own.and_then(neighbour).unwrap_or(if backwards { u64::MAX } else { 0 })
+    let (marker, link) =
+        (page.marker.as_ref().map(|it| it.0), reader.request.query.last(MARKER_TIME));
+    let linked = |marker| {
+        let (id, time) = link?.split_once('@')?;
+        time.parse().ok().filter(|_| directory::locate(reader.cloud, id) == Some(marker))
+    };
+    let age = marker.and_then(|it| created_at(reader, it).or_else(|| linked(it)));
+    let needs_age = match page.default_order {
+        DefaultOrder::Age => true,
+        // The marker may have been the last reason for the order of age.
+        DefaultOrder::PlaceForNow => link.is_none(),
+        DefaultOrder::Place => marker.is_some_and(|it| it.tenant != home),
+    };
+    page.marker.take_if(|_| needs_age && age.is_none());
+    let marker = age.unwrap_or_default().to_be_bytes()[..].into();
+    (page.default_order == DefaultOrder::Age).then_some(SortKey {
+        column: Column::CreatedAt,
+        descends: false,
+        marker,
+    })
 }
 
 /// The [`weight`] of all that a list looks at. It stops counting at `most`.
@@ -166,7 +174,7 @@ pub fn cost(reader: Reader<'_>, of: &Collection, under: Option<ObjectRef>, most:
     // not let it run among the writes.
     let is_indexed = is_exact && query.filled("sort_key").all(|it| selector.column(it).is_some());
     let is_plain = ["sort_key", "marker", "page_reverse"].iter().all(|it| query.last(it).is_none())
-        && by_age(reader, of, None, false).is_none();
+        && !is_by_age(reader, of);
     let limit = query.last("limit").and_then(|it| it.parse::<usize>().ok()).filter(|&it| it > 0);
     let rows = limit.filter(|_| is_indexed && (is_plain || most > COSTLY_WEIGHT));
     // Each term is compared with each row, and may be with each of its tags or addresses.

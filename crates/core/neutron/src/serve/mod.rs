@@ -17,7 +17,7 @@ mod tags;
 mod write;
 
 pub(crate) use filter::parse_time;
-pub(crate) use quotas::require_size;
+pub(crate) use quotas::{require_room_for_port, require_size};
 pub use read::{is_costly, is_long, read};
 pub use request::{Request, Target};
 pub use route::is_octavias_path;

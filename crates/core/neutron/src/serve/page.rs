@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{Format, ObjectRef};
 use serde_json::{Value, json};
 
 use super::{filter, read::Reader};
 use crate::{
     Error, Response,
+    access::{Operation, authorize},
     http::{Query, Result, excerpt, to_json},
 };
 
@@ -19,6 +20,17 @@ const ADMINS_PAGE_BYTES: usize = 256 << 20;
 /// One item that passed the filters, with its place in the default order.
 pub type Row = (ObjectRef, Value);
 
+/// The order of a list that asks for none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DefaultOrder {
+    /// By tenant and id.
+    Place,
+    /// The same, for several projects. One of them may get a resource in another's tenant before the next page.
+    PlaceForNow,
+    /// By `created_at`.
+    Age,
+}
+
 /// The order and the part of a list that was asked for.
 pub struct Page<'a> {
     /// Each sort key, and whether it descends.
@@ -27,6 +39,7 @@ pub struct Page<'a> {
     /// The row that the page starts after.
     pub marker: Option<Row>,
     pub backwards: bool,
+    pub default_order: DefaultOrder,
 }
 
 impl<'a> Page<'a> {
@@ -43,7 +56,13 @@ impl<'a> Page<'a> {
         let order = read_order(query, is_attribute)?;
         let marker = query.last("marker").map(|id| read_marker(id, order.is_empty()));
         let marker = marker.transpose()?.flatten();
-        Ok(Self { order, limit: limit.filter(|&n| n > 0), marker, backwards })
+        Ok(Self {
+            order,
+            limit: limit.filter(|&n| n > 0),
+            marker,
+            backwards,
+            default_order: DefaultOrder::Place,
+        })
     }
 
     /// The candidates that have a row after the marker, in the direction of travel. A rendered row
@@ -99,12 +118,49 @@ impl<'a> Page<'a> {
         let (has_next, has_previous) =
             if self.backwards { (true, goes_on) } else { (goes_on, true) };
         let marker = |row: Option<&(ObjectRef, _)>| row.map(|row| row.0);
-        let next = has_next.then(|| link(reader, path, "next", marker(page.last())));
-        let previous = has_previous.then(|| link(reader, path, "previous", marker(page.first())));
+        let next = has_next.then(|| self.link(reader, path, "next", marker(page.last())));
+        let previous =
+            has_previous.then(|| self.link(reader, path, "previous", marker(page.first())));
         let is_paged = self.limit.is_some() || more || self.backwards && self.marker.is_some();
         let links = is_paged.then(|| next.into_iter().chain(previous).collect());
         Response::list(200, plural, page.into_iter().map(|(_, json)| json), links)
     }
+
+    fn link(
+        &self,
+        reader: Reader<'_>,
+        path: &str,
+        relation: &str,
+        marker: Option<ObjectRef>,
+    ) -> Value {
+        // The last counts. An id of Neutron's has no place once its resource is gone, so Meshgate's own goes before it.
+        let mut markers = Vec::from_iter(
+            marker
+                .into_iter()
+                .flat_map(|it| [crate::directory::encode(it), reader.cloud.uuid(it)])
+                .map(|it| it.to_string()),
+        );
+        markers.dedup();
+        // A server of an earlier release would take it for a filter.
+        let time = marker.filter(|_| reader.cloud.format() >= Format::SIXTH).and_then(|it| {
+            let id = crate::directory::encode(it);
+            match self.default_order {
+                DefaultOrder::Place => None,
+                DefaultOrder::PlaceForNow => Some(format!("{id}@")),
+                DefaultOrder::Age => Some(format!("{id}@{}", created_at(reader, it)?)),
+            }
+        });
+        let query = reader.request.query.for_page(markers, time, relation == "previous");
+        let href = format!("{}/{path}?{query}", reader.cloud.base_url());
+        json!({"rel": relation, "href": href})
+    }
+}
+
+/// `None` if it is gone, or the caller may not see it.
+pub fn created_at(reader: Reader<'_>, object: ObjectRef) -> Option<u64> {
+    let tenant = reader.cloud.tenant(object.tenant)?;
+    authorize(&reader.request.caller, &tenant, object.id, Operation::See).ok()?;
+    Some(tenant.resource(object.id)?.common()?.created_at)
 }
 
 fn read_order<'a>(
@@ -133,18 +189,4 @@ fn read_order<'a>(
     let mut seen = BTreeSet::new();
     order.retain(|&(key, _)| seen.insert(key));
     Ok(order)
-}
-
-fn link(reader: Reader<'_>, path: &str, relation: &str, marker: Option<ObjectRef>) -> Value {
-    // The last counts. An id of Neutron's has no place once its resource is gone, so Meshgate's own goes before it.
-    let mut markers = Vec::from_iter(
-        marker
-            .into_iter()
-            .flat_map(|it| [crate::directory::encode(it), reader.cloud.uuid(it)])
-            .map(|it| it.to_string()),
-    );
-    markers.dedup();
-    let query = reader.request.query.for_page(markers, relation == "previous");
-    let href = format!("{}/{path}?{query}", reader.cloud.base_url());
-    json!({"rel": relation, "href": href})
 }

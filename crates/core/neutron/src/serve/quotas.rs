@@ -27,7 +27,11 @@ const BLOCK_BYTES: usize = 16 << 10;
 /// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is stopped only by a limit that was set for this project. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
-    let after = edit.totals();
+    let mut after = edit.totals();
+    let records = Kind::FormerServer as usize;
+    if after.counts[records] > before.counts[records] {
+        after.stored_bytes -= crate::former_servers::bytes_of(edit, edit.written().map(|it| it.0));
+    }
     if after.stored_bytes > before.stored_bytes {
         require_size(edit)?;
     }
@@ -62,6 +66,17 @@ pub fn enforce_for_new(caller: &Caller, edit: &Edit<'_>, of: &Collection, id: Id
     require_within(stops_admins || !caller.is_admin(), edit.others(Guard::Derived), home, |quota| {
         (quota == Quota::Count(of.kind))
             .then(|| count(edit.others(Guard::Derived), home, edit, of.kind))
+    })
+}
+
+/// Refuses a further port that no request asks for, if `project` has its quota of those, apart from some that are `leaving`.
+pub fn require_room_for_port(edit: &Edit<'_>, project: &str, leaving: usize) -> Result<()> {
+    let cloud = edit.others(Guard::Derived);
+    let guest = (project != edit.head().project).then(|| directory::tenant(cloud, project));
+    let home = guest.as_ref().unwrap_or(edit);
+    require_within(true, cloud, home, |quota| {
+        (quota == Quota::Count(Kind::Port))
+            .then(|| count(cloud, home, edit, Kind::Port) + 1 - leaving as i64)
     })
 }
 

@@ -44,12 +44,14 @@ pub struct Request {
     body: Map<String, Value>,
     /// The revisions that `If-Match` accepts.
     pub(super) if_match: Option<Vec<u64>>,
-    /// The other tenant that [`route_in`](Self::route_in) has sent a member's write to.
+    /// The other tenant that [`route_in`](Self::route_in) has sent it to.
     pub(super) holder: Option<TenantId>,
     /// That has found that it stays in its own project's tenant, although it names another's network.
     pub(super) stays_home: bool,
     /// What [`resolve`](Self::resolve) has found.
     pub(super) located: Vec<(uuid::Uuid, meshgate_model::ObjectRef)>,
+    /// See [`refuse`](Self::refuse).
+    pub(super) refusal: Option<Box<Error>>,
 }
 
 impl Request {
@@ -90,12 +92,18 @@ impl Request {
             holder: None,
             stays_home: false,
             located: Vec::new(),
+            refusal: None,
         })
+    }
+
+    /// Has a write get this answer, unless it repeats one that has been answered already.
+    pub fn refuse(&mut self, refusal: Error) {
+        self.refusal = Some(Box::new(refusal));
     }
 
     /// A write that no path leads to.
     pub(super) fn internal(caller: Caller, route: Route) -> Self {
-        let (query, body, if_match, holder, stays_home, located) = Default::default();
+        let (query, body, if_match, holder, stays_home, located, refusal) = Default::default();
         Self {
             caller,
             method: Method::Put,
@@ -106,6 +114,7 @@ impl Request {
             holder,
             stays_home,
             located,
+            refusal,
         }
     }
 

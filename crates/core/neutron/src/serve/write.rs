@@ -28,6 +28,9 @@ const MAX_BULK_STEPS: usize = 2_500_000;
 
 impl Request {
     pub(crate) fn write(&self, edit: &mut Edit<'_>) -> Result<Response> {
+        if let Some(refusal) = &self.refusal {
+            return Err(Error::clone(refusal));
+        }
         if let Route::Import(batch) = &self.route {
             return crate::import::write(edit, batch);
         }

@@ -95,7 +95,7 @@ pub enum Key {
     ProxyOn(model::HostId),
     /// The hosts that take those.
     TakesProxies,
-    /// The [parts](super::lbaas::ProxyPart) that have an end.
+    /// The [parts](super::lbaas::ProxyPart) that have an end, and the balancers that await ways.
     Lingering,
     /// The resources of another project, by that project's own tenant.
     Guest(model::TenantId),
@@ -224,7 +224,10 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::NatAddress(it) => {
             keys.extend([names(it.router), Key::NatAddress(it.router, it.public.address.into())]);
         }
-        Resource::Balancer(it) => keys.extend([it.object.port, it.subnet].map(names)),
+        Resource::Balancer(it) => {
+            keys.extend([it.object.port, it.subnet].map(names));
+            keys.extend(it.awaits_ways.then_some(Key::Lingering));
+        }
         Resource::Listener(listener) => {
             let model::Listener { balancer, protocol, protocol_port, .. } = listener.object;
             keys.extend([names(balancer), Key::ListenerAt(balancer, protocol, protocol_port)]);

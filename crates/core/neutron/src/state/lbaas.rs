@@ -37,6 +37,12 @@ pub struct Balancer {
     /// The proxy ports that get no new connection and will be removed, each with since when, in seconds since 1970.
     #[schema(7)]
     pub draining: Vec<(Id, u64)>,
+    /// The last epoch in which its proxies were known to serve no config of an erased history.
+    #[schema(8)]
+    pub ways_epoch: model::Epoch,
+    /// Some member gets its way only once that is known of this epoch.
+    #[schema(9)]
+    pub awaits_ways: bool,
     /// The floating IP that clients are shown as its VIP, if they have asked for one on an external network.
     #[schema(1001, must_understand)]
     pub public_vip: Option<Id>,

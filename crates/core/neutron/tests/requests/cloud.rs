@@ -20,6 +20,8 @@ pub struct Memory {
     pub catalog: meshgate_neutron::Catalog,
     /// The seconds since its clock began.
     pub elapsed: u64,
+    #[allow(dead_code, reason = "the example that shares this file has no restore")]
+    pub epoch: meshgate_model::Epoch,
     pub overlay_mtu: Option<u16>,
     pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
     /// Set while some process is too old for this release's features.

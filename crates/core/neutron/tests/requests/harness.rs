@@ -1,6 +1,6 @@
 //! Sends requests as the API server would, one draft each.
 
-use meshgate_model::{self as model, Change, Epoch, ObjectRef, TenantId};
+use meshgate_model::{self as model, Change, ObjectRef, TenantId};
 use meshgate_neutron::{
     Caller, Catalog, Cloud, Draft, Edit, Request, Response, Role, Site, Tenant, due_proxies,
     mending, read, sharing,
@@ -164,7 +164,7 @@ impl Api {
         work: impl FnOnce(&mut Draft, &Memory, &mut Addresses) -> Response,
     ) -> Response {
         let mut stored = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
-        let mut draft = Draft::begin(stored.clone(), Epoch(0));
+        let mut draft = Draft::begin(stored.clone(), self.cloud.epoch);
         let mut addresses = self.cloud.addresses.clone();
         let response = work(&mut draft, &self.cloud, &mut addresses);
         let (written, change) = draft.finish();

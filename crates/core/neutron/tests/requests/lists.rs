@@ -187,3 +187,63 @@ fn a_list_with_hundreds_of_filters_is_costly() {
     };
     assert!(!is_costly(3) && is_costly(250));
 }
+
+/// Bob's eight ports, oldest first by their ids, of which those at `abroad` are on alice's network.
+/// The one in the middle is made at a server whose clock is slow.
+fn bobs_ports(abroad: &[usize]) -> (Api, Vec<String>) {
+    let (mut api, shared, _) = crate::sharing::shared();
+    let own = api.create("network", json!({}));
+    let port = |nth| {
+        api.cloud.elapsed = if nth == 4 { 0 } else { 10 + nth as u64 };
+        api.port(if abroad.contains(&nth) { &shared.network } else { &own })
+    };
+    let ports = Vec::from_iter((0..8).map(port));
+    (api, ports)
+}
+
+#[test]
+fn pages_leave_out_no_row_although_each_is_deleted_before_the_next() {
+    for abroad in [&[0, 1][..], &[6, 7], &[4], &[0, 1, 2, 3, 4, 5, 6, 7]] {
+        for (first, relation) in [("", "next"), ("&page_reverse=True", "previous")] {
+            for (caller, follows_links) in [("bob", true), ("bob", false), ("admin", true)] {
+                let (mut api, mut made) = bobs_ports(abroad);
+                let start = format!("ports?project_id=bob&limit=2{first}");
+                let (mut listed, mut path) = (Vec::new(), start.clone());
+                while let page = api.sign_in(caller).get(&path)
+                    && let Some(ids) =
+                        column(&page["ports"], "id").as_array().filter(|it| !it.is_empty())
+                {
+                    listed.extend(ids.iter().map(text));
+                    ids.iter().for_each(|it| api.delete(&format!("ports/{}", text(it))));
+                    let mut links = page["ports_links"].as_array().unwrap().iter();
+                    let Some(link) = links.find(|it| it["rel"] == relation) else { break };
+                    let link = text(&link["href"]);
+                    let query = link.split_once('?').unwrap().1;
+                    let marker = query.split('&').find(|it| it.starts_with("marker=")).unwrap();
+                    path = if follows_links {
+                        format!("ports?{query}")
+                    } else {
+                        format!("{start}&{marker}")
+                    };
+                }
+                listed.sort();
+                made.sort();
+                assert_eq!(listed, made, "{abroad:?} {relation} {caller} {follows_links}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_page_after_a_deleted_marker_repeats_no_row() {
+    let (mut api, _) = bobs_ports(&[0, 1, 2, 3]);
+    let all = column(&api.get("ports")["ports"], "id");
+    let first = api.get("ports?limit=3");
+    api.delete(&format!("ports/{}", text(&all[2])));
+    let link = text(&first["ports_links"][0]["href"]);
+    let second = api.get(&format!("ports?{}", link.split_once('?').unwrap().1));
+    assert_eq!(
+        column(&second["ports"], "id").as_array().unwrap()[..],
+        all.as_array().unwrap()[3..6]
+    );
+}

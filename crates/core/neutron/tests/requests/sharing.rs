@@ -289,3 +289,34 @@ fn a_guests_ports_count_against_its_room_in_the_store() {
     api.sign_in("bob").ok("POST ports", ports.clone());
     api.refused("POST ports", ports, 409, "['store_mib']");
 }
+
+#[test]
+fn an_admins_floating_ip_goes_to_the_project_of_its_port() {
+    let (mut api, Routed { network, .. }, _) = shared();
+    let ports = ["bob", "alice", "octavia"].map(|it| (it, api.sign_in(it).port(&network)));
+    for (project, port) in ports {
+        let body = json!({"floatingip": {"floating_network_id": api.public, "port_id": port}});
+        let made = api.sign_in("admin").ok("POST floatingips", body)["floatingip"].take();
+        assert_eq!([&made["project_id"], &made["port_id"]], [project, &port]);
+        assert_eq!(api.sent(&port).1.floating.len(), 1);
+    }
+}
+
+#[test]
+fn a_public_subnets_gateway_takes_no_address_that_is_in_use() {
+    let mut api = Api::new();
+    api.create(
+        "floatingip",
+        json!({"floating_network_id": api.public, "floating_ip_address": "198.19.0.9"}),
+    );
+    let public = api.public.clone();
+    let subnet = text(&api.sign_in("admin").show("network", &public)["subnets"][0]);
+    let gateway = |address| json!({"gateway_ip": address, "allocation_pools": [{"start": "198.18.0.2", "end": "198.18.9.9"}]});
+    api.refused(
+        &format!("PUT subnets/{subnet}"),
+        json!({"subnet": gateway("198.19.0.9")}),
+        409,
+        "IpAddressInUse",
+    );
+    api.set("subnet", &subnet, gateway("198.19.0.10"));
+}

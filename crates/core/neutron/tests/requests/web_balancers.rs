@@ -1,7 +1,7 @@
 //! Load balancers that need proxies.
 
 use meshgate_model::{
-    Format, Object, ObjectRef, Version,
+    Epoch, Format, Object, ObjectRef, Version,
     proxy::{Action, Content, Proxy, ProxyReport},
 };
 use meshgate_neutron::{
@@ -452,6 +452,7 @@ fn a_vip_on_the_public_subnet_takes_one_address_and_shows_its_project_nothing_mo
         let limited =
             api.sign_in("alice").ok(&line, json!({"loadbalancer": {"vip_qos_policy_id": policy}}));
         assert_eq!(limited["loadbalancer"]["vip_qos_policy_id"], policy);
+        assert_ne!(limited["loadbalancer"]["revision_number"], made["revision_number"]);
         let floating = api.sign_in("admin").get("floatingips?floating_ip_address=198.18.7.7");
         assert_eq!(floating["floatingips"][0]["qos_policy_id"], policy);
 
@@ -492,4 +493,96 @@ fn a_guests_proxies_are_its_own_and_go_when_it_is_evicted() {
     site.api.refused("POST floatingips", floating, 409, "proxy");
     site.api.sign_in("alice").delete(&format!("ports/{}", text(&made["vip_port_id"])));
     assert_eq!(site.ports().len(), 3);
+}
+
+impl Site {
+    fn fill_subnet(&mut self) {
+        let port = json!({"port": {"network_id": self.routed.network}});
+        while self.api.send("POST ports", &port).0 == 201 {}
+    }
+
+    /// Upkeep runs for some minutes, in which each proxy serves at once. Returns the fewest that there were.
+    fn run_upkeep(&mut self) -> usize {
+        let round = |_| {
+            self.serve();
+            self.api.cloud.elapsed += 30;
+            self.api.tend_proxies();
+            self.ports().len()
+        };
+        (0..12).map(round).min().unwrap()
+    }
+}
+
+#[test]
+fn a_full_subnet_keeps_no_proxy_on_a_host_that_is_taken_out() {
+    for (marked, taken_out) in [(3, 1), (2, 2), (1, 1)] {
+        let mut site = Site::new();
+        site.api.cloud.proxy_hosts.truncate(marked);
+        site.api.cloud.proxy_hosts.iter_mut().for_each(|it| it.zone = it.name.clone());
+        site.run_upkeep();
+        site.fill_subnet();
+        let hosts = &mut site.api.cloud.proxy_hosts[..taken_out];
+        hosts.iter_mut().for_each(|it| it.host.id.0 += 100);
+        let mut wanted = Vec::from_iter(site.api.cloud.proxy_hosts.iter().map(|it| it.host.id.0));
+        wanted.sort_unstable();
+        assert!(site.run_upkeep() > 0);
+        assert_eq!(site.hosts(), wanted, "{taken_out} of {marked}");
+    }
+}
+
+#[test]
+fn a_quota_of_ports_stops_a_further_proxy_but_no_replacement() {
+    let mut site = Site::new();
+    site.api.cloud.proxy_hosts.truncate(2);
+    site.run_upkeep();
+    let used = site.api.get("quotas/alice/details")["quota"]["port"]["used"].take();
+    site.api.sign_in("admin").ok("PUT quotas/alice", json!({"quota": {"port": used}}));
+    site.api.cloud.mark(&["b"]);
+    site.run_upkeep();
+    assert_eq!(site.hosts(), [11, 12]);
+    site.api.cloud.proxy_hosts.remove(0);
+    assert_eq!((site.run_upkeep(), site.hosts()), (2, vec![12, 13]));
+}
+
+#[test]
+fn a_project_gets_under_half_of_the_clouds_proxies_unless_its_quota_is_set() {
+    let mut api = Api::new();
+    api.cloud.mark(&["a", "a"]);
+    api.cloud.proxy_hosts.iter_mut().for_each(|it| it.capacity = 20);
+    let greedy = tree(&api.routed("10.0.0.0/24").subnet);
+    let made =
+        (0..20).take_while(|_| api.send("POST lbaas/loadbalancers", &greedy).0 == 201).count();
+    assert_eq!(made, 9);
+    api.refused("POST lbaas/loadbalancers", greedy.clone(), 409, "its share");
+    let other = tree(&api.sign_in("bob").routed("10.0.0.0/24").subnet);
+    api.ok("POST lbaas/loadbalancers", other);
+    api.sign_in("admin").ok("PUT quotas/alice", json!({"quota": {"load_balancer": 10}}));
+    api.sign_in("alice").ok("POST lbaas/loadbalancers", greedy);
+}
+
+#[test]
+fn proxies_follow_a_new_mac_of_their_vip() {
+    let mut site = Site::new();
+    let shown = site.api.get(&format!("lbaas/loadbalancers/{}", site.id));
+    let (port, mac) = (text(&shown["loadbalancer"]["vip_port_id"]), "fa:16:3e:11:22:33");
+    site.api.set("port", &port, json!({"mac_address": mac}));
+    assert_eq!(site.config().next_hop.to_string(), mac);
+}
+
+#[test]
+fn a_member_gets_no_way_while_a_proxy_may_serve_a_config_that_a_restore_has_erased() {
+    let mut site = Site::new();
+    let (before, erased) = (site.ways(), Version(site.config().version.0 + 5));
+    site.api.cloud.epoch = Epoch(1);
+    site.serve();
+    site.report(0, ProxyReport { serves: erased, ..Default::default() });
+    let member = json!({"member": {"address": "10.0.0.100", "protocol_port": 81}});
+    site.api.ok(&format!("POST lbaas/pools/{}/members", site.pool), member);
+    assert!(!site.api.tend_proxies());
+    assert_eq!((site.ways(), site.status()), (before.clone(), json!("PENDING_CREATE")));
+    site.serve();
+    assert!(site.api.tend_proxies());
+    let ways = site.ways();
+    assert!(ways.len() == 2 && ways[1].abs_diff(before[0]) > 10_000, "{ways:?}");
+    assert_eq!(site.config().backends[0].servers.len(), 2);
 }

@@ -121,12 +121,12 @@ impl Notifier {
             self.queue.set(port, slot, pending);
         }
         for difference in before.nova_events.diff(&view.nova_events) {
-            let (&(port, server), saved) = match difference {
+            let (&(port, server, lane), saved) = match difference {
                 DiffItem::Add(key, (saved, _))
                 | DiffItem::Update { new: (key, (saved, _)), .. } => (key, Some(saved)),
                 DiffItem::Remove(key, _) => (key, None),
             };
-            let slot = Slot::Saved(server);
+            let slot = Slot::Saved(server, lane);
             let pending = saved.map(|saved| {
                 let wait =
                     if saved.writer == self.api_server { Duration::ZERO } else { TAKEOVER_TIME };
@@ -174,8 +174,8 @@ impl Notifier {
             self.queue.back_off(event, now);
         } else {
             self.queue.set(event.port, event.slot, None);
-            if let Slot::Saved(server) = event.slot {
-                self.delivered.add(&self.view, (event.port, server));
+            if let Slot::Saved(server, lane) = event.slot {
+                self.delivered.add(&self.view, (event.port, server, lane));
             }
         }
         delivery

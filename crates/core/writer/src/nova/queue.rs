@@ -6,7 +6,7 @@ use meshgate_model::{Generation, HostId, ObjectRef, TenantId, Version};
 use meshgate_neutron::state::Port;
 use uuid::Uuid;
 
-use super::{EventName, NovaEvent};
+use super::{EventName, NovaEvent, saved::Lane};
 use crate::View;
 
 /// Twice Nova's default `vif_plugging_timeout`.
@@ -22,7 +22,7 @@ pub(super) enum Slot {
     /// The device on the host that it is about to move to.
     Prepared,
     /// A write that concerns this server.
-    Saved(Uuid),
+    Saved(Uuid, Lane),
 }
 
 /// A plug is announced only while its host is connected and reports the device under this

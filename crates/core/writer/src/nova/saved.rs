@@ -28,8 +28,15 @@ const EVENT_BYTES: usize = KEY_OVERHEAD_BYTES + 100;
 /// How many events one transaction deletes.
 const MAX_DELETED: usize = 1000;
 
-/// A port, and the server that is to hear of it.
-pub(crate) type SavedKey = (ObjectRef, Uuid);
+/// A port, the server that is to hear of it, and which of its events it replaces.
+pub(crate) type SavedKey = (ObjectRef, Uuid, Lane);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    Main,
+    /// The edits of a port of hardware, which must not replace its plug.
+    Edits,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(closed)]
@@ -56,25 +63,24 @@ pub(crate) fn caused_by(
     id: Id,
     old: Option<&Resource>,
     after: &Tenant,
-) -> Option<(SavedKey, Caused)> {
+) -> impl Iterator<Item = (SavedKey, Caused)> + use<> {
     let (old, new) = (old.and_then(Port::of), after.get::<Port>(id));
     let event = |name, port: &Port| {
-        Some(((after.object_ref(id), server_of(port)?), (name, port.common.imported)))
+        let is_apart = name == EventName::Changed && port.hardware.is_some();
+        let lane = if is_apart { Lane::Edits } else { Lane::Main };
+        Some(((after.object_ref(id), server_of(port)?, lane), (name, port.common.imported)))
     };
-    match (old, new) {
+    let kept = old.zip(new).filter(|(old, new)| server_of(new) == server_of(old));
+    let device = match (old, new) {
         (_, Some(new)) if new.is_bound_hardware() && is_plugged_anew(old, new) => {
             event(EventName::Plugged, new)
         }
         (Some(old), None) => event(EventName::Deleted, old),
-        (Some(old), Some(new)) if server_of(new) == server_of(old) => match () {
-            () if old.is_bound_hardware() && !new.is_bound_hardware() => {
-                event(EventName::Unplugged, old)
-            }
-            () if cached(new) != cached(old) => event(EventName::Changed, old),
-            () => None,
-        },
-        _ => None,
-    }
+        _ => (kept.filter(|(old, new)| old.is_bound_hardware() && !new.is_bound_hardware()))
+            .and_then(|it| event(EventName::Unplugged, it.0)),
+    };
+    let edited = kept.filter(|(old, new)| cached(new) != cached(old));
+    edited.and_then(|it| event(EventName::Changed, it.1)).into_iter().chain(device)
 }
 
 /// Whether a port of hardware has another server, another host, or a new binding for a migration.
@@ -139,7 +145,7 @@ pub(crate) fn sweep(view: &View, now: Duration) -> impl Iterator<Item = Transact
     let events = || view.nova_events.iter();
     let mut counts = BTreeMap::<_, usize>::new();
     let has_excess = view.nova_event_counts.values().any(|&count| count > MAX_PER_TENANT);
-    let excess = events().take_while(|_| has_excess).filter(|((port, _), _)| {
+    let excess = events().take_while(|_| has_excess).filter(|((port, ..), _)| {
         let count = counts.entry(port.tenant).or_default();
         *count += 1;
         *count > MAX_PER_TENANT

@@ -144,7 +144,11 @@ impl<'a> Batch<'a> {
                 return Decision::NotYet(response);
             }
         }
-        let shrinks = || self.draft.tenant().stored_bytes() < bytes && !self.has_gained(touched);
+        let shrinks = || {
+            let (tenant, ids) = (self.draft.tenant(), self.draft.touched()[touched..].iter());
+            tenant.stored_bytes() < bytes + former_servers::bytes_of(tenant, ids.copied())
+                && !self.has_gained(touched)
+        };
         let frees = changes && (write.work.takes_away() || shrinks());
         // The renewal of a certificate is an enrolment that changes nothing.
         let saves_reply = write.key.is_some() && !matches!(write.work, Work::Enrol(_));
@@ -158,7 +162,7 @@ impl<'a> Batch<'a> {
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         // Nova would unplug a NIC that Neutron still serves. Of a real change, Neutron has told it.
         if !matches!(&write.work, Work::Request(it) if it.is_import()) {
-            self.events.extend(self.draft.written(touched).filter_map(event));
+            self.events.extend(self.draft.written(touched).flat_map(event));
         }
         self.addresses.note_releases(&self.draft, touched);
         let (tenant, written) = (self.draft.tenant(), self.draft.written(touched));
@@ -303,7 +307,7 @@ impl<'a> Batch<'a> {
             Work::TendProxies(_) => {
                 let hosts = context.view.proxy_hosts(Some(draft.tenant()));
                 for id in meshgate_neutron::due_proxies(draft.tenant(), &hosts, context) {
-                    // One that is refused, as for lack of an address, is tried again in the next round.
+                    // One that is refused, as for lack of an address, is tried again in the next round. A status shows it.
                     let _ = draft.attempt(context, addresses, |edit| {
                         meshgate_neutron::tend_proxies(edit, id)
                     });

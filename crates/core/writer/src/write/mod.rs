@@ -17,6 +17,7 @@ mod prefixes;
 mod queue;
 mod rates;
 pub(crate) mod receipts;
+mod refusals;
 mod rehearsal;
 mod saved_replies;
 mod scheduler;
@@ -37,6 +38,7 @@ use meshgate_model::{
 };
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
+pub use refusals::{Chore, refused_chores};
 pub use rehearsal::rehearse_import;
 pub use saved_replies::IdempotencyKey;
 pub use scheduler::{Overloaded, Scheduler};

@@ -142,8 +142,10 @@ impl<T> WriteQueue<T> {
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
     pub fn submit(&mut self, write: Write, client: T, came: Duration, settings: &Settings) {
         self.now = self.now.max(came);
+        // A later write may have been charged while this one waited for the store.
+        let now = self.now;
         let mut take =
-            || self.rates.with(write.work.payer(), came, |it| it.take_request(settings, came));
+            || self.rates.with(write.work.payer(), now, |it| it.take_request(settings, now));
         let allowed = if write.limited { take() } else { Ok(()) };
         if let Err(refusal) = allowed.and_then(|()| self.check_debt(&write)) {
             return self.answers.push((client, refusal));

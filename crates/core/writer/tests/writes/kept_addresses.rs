@@ -187,7 +187,9 @@ fn an_upgrade_keeps_the_named_addresses_that_were_given_up_before_it_and_no_late
     [&private, &public].into_iter().for_each(|it| drop(name_at_home(rig, "red", it)));
     let (basis, globals) = (rig.store.revision, vec![("recorded-servers".into(), None)]);
     rig.store.commit(&Transaction { basis, globals, ..Transaction::default() });
-    (0..2).for_each(|_| hear(rig, &BOTH));
+    rig.feed(0);
+    assert_eq!(floating_ip(rig, "green", &public).0, 409, "before any upkeep");
+    assert!(!drain(rig, "green", network).contains(&private));
 
     name_at_home(rig, "red", &json!("10.0.0.6"));
     hear(rig, &BOTH);
@@ -196,4 +198,15 @@ fn an_upgrade_keeps_the_named_addresses_that_were_given_up_before_it_and_no_late
     assert_eq!(floating_ip(rig, "green", &public).0, 409);
     assert!(drain(rig, "red", network).contains(&private));
     assert_eq!(floating_ip(rig, "red", &public).0, 201);
+}
+
+#[test]
+fn a_full_store_takes_a_write_that_only_gives_up_a_pair() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let port =
+        json!({"network_id": network, "allowed_address_pairs": [{"ip_address": "10.0.0.9"}]});
+    let (_, made) = run(rig, post("admin", "port", port));
+    crate::limits::report_size(rig, 10 << 20);
+    assert_eq!(run(rig, put("port", &made, json!({"allowed_address_pairs": []}))).0, 200);
 }

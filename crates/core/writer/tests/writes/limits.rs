@@ -373,3 +373,16 @@ fn edits_of_a_port_count_by_the_forwards_that_gateways_are_sent_again() {
     });
     assert!(String::from_utf8(refusal.unwrap()).unwrap().contains("too many bytes to its hosts"));
 }
+
+#[test]
+fn a_write_that_has_waited_is_not_over_the_rate_for_being_overtaken() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let create = || write("a", "POST", "networks", json!({"network": {}}), None);
+    let came = rig.now;
+    rig.pass(2_000);
+    rig.run(0, create());
+    let now = std::mem::replace(&mut rig.now, came);
+    let number = rig.submit(0, create());
+    rig.now = now;
+    assert_eq!(rig.finish(0, number).response.status, 201);
+}

@@ -253,6 +253,11 @@ fn nova_hears_of_a_port_of_hardware_as_soon_as_it_is_bound() {
     assert_eq!(vm.told(), [Plugged]);
     vm.edit(json!({"binding:host_id": ""}));
     assert_eq!(vm.told(), [Unplugged]);
+    let subnet = json!({"network_id": network, "cidr": "192.0.2.0/24", "ip_version": 4});
+    let subnet = vm.rig.make("admin", "subnet", subnet);
+    vm.edit(json!({"binding:host_id": "node"}));
+    vm.edit(json!({"fixed_ips": [{"subnet_id": subnet}]}));
+    assert_eq!(vm.told(), [Plugged, Changed], "an edit has replaced the plug");
     port["binding:host_id"] = json!("node");
     vm.rig.make("admin", "port", port);
     assert_eq!((vm.told(), vm.saved_events()), (vec![Plugged], 0));

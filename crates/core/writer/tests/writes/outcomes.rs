@@ -226,3 +226,19 @@ fn a_replay_is_as_current_as_a_read() {
     rig.queue(1, "a").on_confirmed(None);
     assert_eq!(rig.finish(1, number).response.status, 503);
 }
+
+#[test]
+fn a_retry_that_its_server_refuses_gets_the_first_answer() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let attempt = |key, is_refused| {
+        let mut write = write("a", "POST", "networks", json!({"network": {}}), Some(key));
+        if let (meshgate_writer::Work::Request(request), true) = (&mut write.work, is_refused) {
+            request.refuse(meshgate_neutron::Error::new(400, "BadRequest", "No such secret."));
+        }
+        write
+    };
+    let attempts = [("saved", false), ("saved", true), ("refused", true), ("refused", false)];
+    let statuses =
+        attempts.map(|(key, is_refused)| rig.run(0, attempt(key, is_refused)).response.status);
+    assert_eq!(statuses, [201, 201, 400, 400]);
+}

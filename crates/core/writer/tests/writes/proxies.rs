@@ -5,7 +5,7 @@ use meshgate_wire::{
     operator::HostChange,
     stream::{Devices, Progress},
 };
-use meshgate_writer::Work;
+use meshgate_writer::{Chore, RequestContext, Work, refused_chores};
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -155,6 +155,7 @@ fn writes_that_the_feed_has_yet_to_bring_count_against_a_hosts_capacity() {
     let (network, _) = rig.routed_network("red");
     let listener = json!({"protocol": "HTTP", "protocol_port": 80, "insert_headers": {"X-Forwarded-For": "true"}});
     let body = json!({"loadbalancer": {"vip_network_id": network, "listeners": [listener]}});
+    rig.call("admin", "PUT", "quotas/red", json!({"quota": {"load_balancer": 4}}));
     rig.feed(0);
     for _ in 0..4 {
         rig.submit(0, write("red", "POST", "lbaas/loadbalancers", body.clone(), None));
@@ -164,4 +165,27 @@ fn writes_that_the_feed_has_yet_to_bring_count_against_a_hosts_capacity() {
         }
     }
     assert_eq!(loads(&mut rig, 0), [2, 2]);
+}
+
+#[test]
+fn a_host_that_is_taken_out_is_listed_and_so_is_a_proxy_that_cannot_be_added() {
+    let mut rig = marked();
+    let mark = |rig: &mut Rig, proxies| {
+        let change = HostChange { names: vec![HOSTS[1].into()], proxies, ..Default::default() };
+        rig.run(0, plain(Work::ChangeHosts(change)));
+        rig.feed(0);
+    };
+    assert_eq!(create(&mut rig, "red"), 201);
+    mark(&mut rig, Some(0));
+    let unmarked = rig.servers[0].cache.view().unmarked_proxy_hosts();
+    assert_eq!(Vec::from_iter(unmarked.map(|it| (it.1.name.as_str(), it.2))), [(HOSTS[1], 1)]);
+
+    assert_eq!(create(&mut rig, "green"), 201);
+    rig.call("admin", "PUT", "quotas/green", json!({"quota": {"port": 1}}));
+    mark(&mut rig, Some(2));
+    let Server { cache, settings, random, .. } = &rig.servers[0];
+    let context =
+        RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
+    let [(Chore::Proxy, _, refusal)] = &refused_chores(context)[..] else { panic!() };
+    assert!(refusal.message.contains("['port']"), "{refusal}");
 }

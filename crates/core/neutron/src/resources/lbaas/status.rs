@@ -57,7 +57,8 @@ pub fn provisioning(view: View<'_>, id: Id) -> &'static str {
     if balancer.is_some_and(|it| has_lost_address(view, it)) {
         return ERROR;
     }
-    let mut status = "ACTIVE";
+    let awaits_ways = |id| view.tenant.get(id).is_some_and(|it: &Balancer| it.awaits_ways);
+    let mut status = if balancer.is_some_and(awaits_ways) { "PENDING_UPDATE" } else { "ACTIVE" };
     for (proxy, report, _) in balancer.into_iter().flat_map(|it| reports(view, it)) {
         match report {
             Some(it) if it.serves == proxy.version => {}

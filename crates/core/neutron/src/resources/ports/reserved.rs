@@ -40,7 +40,8 @@ fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool 
     let tenant = project.guest().unwrap_or(edit.id());
     edit.is_others_server(ip.address, tenant, draw)
         || former_servers::is_kept(edit, subnet.network, ip.address, tenant)
-        || draw == Draw::Choosy && is_named_elsewhere(edit, tenant, ip.address)
+        || (draw == Draw::Choosy || !edit.others(Guard::Needless).has_recorded_servers())
+            && is_named_elsewhere(edit, tenant, ip.address)
         || project != Project::Owner && edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
         || paired.any(|(_, it)| it.object.project() != project)
 }

@@ -1,6 +1,7 @@
 //! `/meshgate/v1`: what operators need and Neutron has no words for.
 
 mod blame;
+mod chores;
 mod hosts;
 mod import;
 mod ledger;

@@ -1,6 +1,9 @@
 //! What a status says of load balancers' proxies.
 
-use meshgate_neutron::{Fitness, ProxyHost, state::Port, state::lbaas::Balancer};
+use std::collections::BTreeSet;
+
+use meshgate_model::Id;
+use meshgate_neutron::{Fitness, ProxyHost, Tenant, state::Port, state::lbaas::Balancer};
 use meshgate_wire::operator::ProxyCapacity;
 use meshgate_writer::View;
 
@@ -16,7 +19,23 @@ pub fn capacities(view: &View) -> Vec<ProxyCapacity> {
         used: load,
         ready: fitness == Fitness::Ready,
     };
-    view.proxy_hosts(None).into_iter().map(describe).collect()
+    let emptying = view.unmarked_proxy_hosts().map(|(_, host, used)| ProxyCapacity {
+        host: host.name.clone(),
+        zone: host.zone.clone(),
+        capacity: 0,
+        used,
+        ready: false,
+    });
+    view.proxy_hosts(None).into_iter().map(describe).chain(emptying).collect()
+}
+
+/// The names of the hosts that have been taken out, and still have a proxy of this load balancer.
+pub fn unmarked_hosts_of<'a>(view: &View, tenant: &'a Tenant, balancer: Id) -> Vec<&'a str> {
+    let is_unmarked = |port: &Port| {
+        view.unmarked_proxy_hosts().any(|it| port.object.placed_on().any(|host| host == it.0))
+    };
+    let ports = tenant.naming::<Port>(balancer).map(|it| it.1);
+    ports.filter(|it| is_unmarked(it)).map(|it| it.active.host.as_str()).collect()
 }
 
 pub fn problems(view: &View, args: &Args) -> Vec<String> {
@@ -29,6 +48,21 @@ pub fn problems(view: &View, args: &Args) -> Vec<String> {
     }
     if !hosts.is_empty() && hosts.iter().all(|it| it.load >= it.capacity) {
         problems.push("every host for proxies is full: make room with `meshgate proxies`".into());
+    }
+    if hosts.iter().all(|it| it.load >= it.capacity || it.fitness != Fitness::Ready) {
+        let balancers = view
+            .tenants_with_proxies()
+            .flat_map(|it| it.all::<Balancer>().map(move |(id, _)| (it, id)));
+        let pinned = balancers.flat_map(|(tenant, id)| {
+            let names = unmarked_hosts_of(view, tenant, id);
+            if names.len() == tenant.naming::<Port>(id).count() { names } else { Vec::new() }
+        });
+        let names = Vec::from_iter(BTreeSet::from_iter(pinned)).join(", ");
+        if !names.is_empty() {
+            problems.push(format!(
+                "taken out, but keeping proxies until another host has room for them: {names}"
+            ));
+        }
     }
     let mut failures = Vec::new();
     let mut has_keys = false;

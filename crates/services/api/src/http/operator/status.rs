@@ -94,6 +94,9 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status
         .problems
         .extend(with_effort(Effort::Heavy, || super::proxies::problems(&view, &server.args)));
+    with_effort(Effort::Heavy, || {
+        super::chores::add_refused(&mut status, engine.context(&view, ""))
+    });
     status.problems.extend(super::import::unfinished(&view));
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));

@@ -14,7 +14,7 @@ mod placement;
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Format, Id, Version, proxy::Proxy};
+use meshgate_model::{Epoch, Format, Id, Version, proxy::Proxy};
 pub use placement::{Fitness, ProxyHost, due, tend};
 
 use super::{balancer_of, children, content::TERMINATED, policies, unsupported};
@@ -66,6 +66,21 @@ fn are_current(tenant: &Tenant, balancer: Id, site: &dyn Site) -> bool {
     })
 }
 
+/// Whether no proxy can still serve a config that a restore has erased. That may call any port of the VIP as a way.
+fn are_of_this_history(tenant: &Tenant, id: Id, epoch: Epoch, site: &dyn Site) -> bool {
+    tenant.get(id).is_some_and(|it: &Balancer| it.ways_epoch == epoch)
+        || ports_of(tenant, id).all(|(id, Port { object: port, .. })| {
+            let report =
+                port.binding.and_then(|it| site.proxy_report(it.host.id, tenant.object_ref(id)));
+            let is_sound = |serves: Version| {
+                serves == Version::ZERO
+                    || serves.epoch() >= epoch
+                    || port.proxy().is_some_and(|own| own.version == serves)
+            };
+            Version(id.0).epoch() >= epoch || report.is_some_and(|it| is_sound(it.serves))
+        })
+}
+
 /// The pools that a listener may send to.
 pub fn pools_of(tenant: &Tenant, id: Id, listener: &Listener) -> BTreeSet<Id> {
     let redirected = tenant.naming::<L7Policy>(id).filter_map(|it| it.1.pool());
@@ -93,6 +108,12 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<bool> {
     for (id, old) in edit.unsettled() {
         let new = edit.resource(id);
         let Some(changed) = new.or(old) else { continue };
+        // Proxies send to the MAC of the VIP's port.
+        if let (Some(Resource::Port(old)), Some(Resource::Port(new))) = (old, new)
+            && old.object.mac != new.object.mac
+        {
+            balancers.extend(children(edit, id, Kind::Balancer));
+        }
         let Some(balancer) = balancer_of(edit, id, changed) else { continue };
         let may_need = || match new {
             Some(Resource::Listener(it)) => is_needed_by(edit, id, it),
@@ -119,7 +140,7 @@ fn reconcile(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     }
     require_within_limits(edit, id, &listeners)?;
     if !has_any(edit, id) {
-        placement::add(edit, id)?;
+        placement::add_first(edit, id)?;
     }
     let balancer: Balancer = edit.copy(id)?;
     let mut parts = parts::Parts::of(edit, id, &balancer);

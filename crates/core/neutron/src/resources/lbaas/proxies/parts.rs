@@ -8,9 +8,11 @@ use std::{
     ops::RangeInclusive,
 };
 
-use meshgate_model::{self as model, Direction, Ethertype, Id, Object, Remote, proxy::CHECK_PORT};
+use meshgate_model::{
+    self as model, Direction, Epoch, Ethertype, Id, Object, Remote, proxy::CHECK_PORT,
+};
 
-use super::{are_current, ports_of};
+use super::{are_current, are_of_this_history, ports_of};
 use crate::{
     Edit, Tenant,
     http::Result,
@@ -38,10 +40,14 @@ pub struct Parts {
     wanted: BTreeSet<(Id, SocketAddr)>,
     last_port: u16,
     linger_s: u64,
+    /// See [`Balancer::ways_epoch`].
+    ways_epoch: Epoch,
+    may_add_ways: bool,
+    awaits_ways: bool,
 }
 
 impl Parts {
-    pub fn of(tenant: &Tenant, id: Id, balancer: &Balancer) -> Self {
+    pub fn of(tenant: &Edit<'_>, id: Id, balancer: &Balancer) -> Self {
         let entry = |(id, it): (Id, &ProxyPart)| ((it.purpose, it.piece), (id, it.clone()));
         let old = BTreeMap::from_iter(tenant.naming::<ProxyPart>(id).map(entry));
         let ways = old.values().filter_map(|(_, part)| match (part.purpose, &part.object) {
@@ -56,14 +62,40 @@ impl Parts {
         let timeouts = served
             .map(|it| Some(it.timeouts.client_data).filter(|&ms| ms > 0).unwrap_or(MAX_TIMEOUT_MS));
         let linger_s = LINGER_S + u64::from(timeouts.max().unwrap_or_default().div_ceil(1_000));
-        let (last_port, balancer) = (balancer.last_way_port, balancer.object.clone());
-        Self { id, balancer, old, ways, wanted: BTreeSet::new(), last_port, linger_s }
+        let epoch = tenant.version().epoch();
+        let may_add_ways = are_of_this_history(tenant, id, epoch, tenant.cloud);
+        let (mut last_port, mut ways_epoch) = (balancer.last_way_port, balancer.ways_epoch);
+        if may_add_ways && ways_epoch != epoch {
+            ways_epoch = epoch;
+            // A process that is retiring may still have the erased config, whose ways followed this port.
+            if let Some(taken) = last_port.checked_sub(*WAY_PORTS.start()) {
+                let all = WAY_PORTS.len() as u16;
+                last_port = WAY_PORTS.start() + (taken + all / 2) % all;
+            }
+        }
+        let (balancer, wanted, awaits_ways) = (balancer.object.clone(), BTreeSet::new(), false);
+        Self {
+            id,
+            balancer,
+            old,
+            ways,
+            wanted,
+            last_port,
+            linger_s,
+            ways_epoch,
+            may_add_ways,
+            awaits_ways,
+        }
     }
 
-    /// Where proxies call this socket of a port. `None` while every port of the VIP is taken.
+    /// Where proxies call this socket of a port. `None` while no port of the VIP is known to be free.
     pub fn way_to(&mut self, tenant: &Tenant, port: Id, to: SocketAddr) -> Option<SocketAddr> {
         let vip = self.balancer.vip_like(to.ip())?;
         if !self.ways.contains_key(&(port, to)) {
+            if !self.may_add_ways {
+                self.awaits_ways = true;
+                return None;
+            }
             let is_free = |it: &u16| {
                 !is_listened_at(tenant, self.id, *it)
                     && !self.ways.values().any(|other| other == it)
@@ -85,7 +117,8 @@ impl Parts {
             Vec::from_iter(own.map(|it| (id, it.address)))
         };
         let proxies = Vec::from_iter(ports_of(edit, self.id).flat_map(addresses));
-        edit.put(self.id, Balancer { last_way_port: self.last_port, ..balancer });
+        let Self { last_port: last_way_port, ways_epoch, awaits_ways, .. } = self;
+        edit.put(self.id, Balancer { last_way_port, ways_epoch, awaits_ways, ..balancer });
         self.put_rules(edit);
         for &id in listeners {
             self.put_front(edit, id, &proxies)?;
