@@ -21,11 +21,9 @@ use crate::{
     Counter,
     host::{context::Context, verdict::SideEffect},
     ports::{LocalPort, Phase},
+    tables::balancers::LEASE_SLACK,
     time::{Millis, Time},
 };
-
-/// A lease lasts this much longer than its verdict is sure to, so that a chooser can use even the shortest.
-const LEASE_SLACK: Millis = Millis(100);
 
 /// The lease for a member that has no monitor here.
 const UNMONITORED_LEASE: Millis = Millis(1_000);

@@ -63,7 +63,7 @@ pub fn request<'a>(
 /// Whether the config allows a client's flow.
 pub fn check(view: &View, service: Service, flow: &Flow) -> Result<(), DropReason> {
     if flow.validated < view.tenant.revoked() {
-        member::check_route(view, view.port.network, service.balancer, flow.original.destination)?;
+        member::check_route(view, view.port.network, service.balancer, flow)?;
     }
     acl::check_with(view, flow, groups_of(view, service.balancer))
 }

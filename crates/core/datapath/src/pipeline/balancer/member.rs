@@ -230,9 +230,8 @@ fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member)
 
 /// Whether a flow's client has a way to that balancer, which would translate it so.
 fn may_carry(view: &View, balancer: &Balancer, flow: &Flow) -> bool {
-    let called = flow.original.destination;
     let has_way = match view.tenant.ports.get(flow.peer) {
-        Some(client) => check_route(view, client.network(), balancer, called).is_ok(),
+        Some(client) => check_route(view, client.network(), balancer, flow).is_ok(),
         None => flow.peer != OUTSIDE || way_in(view, balancer, flow).is_some(),
     };
     has_way && has_right_source(view, balancer, flow)
@@ -243,11 +242,9 @@ fn way_in(view: &View, balancer: &Balancer, flow: &Flow) -> Option<Id> {
     let (tenant, called) = (view.tenant, flow.original.destination);
     tenant.way_to_balancer(balancer, called).or_else(|| {
         let via = balancer.floating.filter(|it| it.public == called)?;
-        let (start, network) =
-            (Start::Outside(via.router), tenant.ports.get(balancer.port)?.network());
         let is_open = flow.protocol() == protocol::TCP && flow.proto.has_answered(Side::Vm);
         let has_old_way =
-            || tenant.has_route_onto(start, via.private, network, |it| it == via.private);
+            || tenant.still_leads_to_vip(Start::Outside(via.router), balancer, via.private);
         (is_open && tenant.filter_of_vip(&via).is_some() && has_old_way()).then_some(via.router)
     })
 }
@@ -292,7 +289,7 @@ pub fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
     if flow.validated < view.tenant.revoked()
         && let Some(client) = view.tenant.ports.get(flow.peer)
     {
-        check_route(view, client.network(), service.balancer, flow.original.destination)?;
+        check_route(view, client.network(), service.balancer, flow)?;
         if !view.tenant.may_have(client, flow.original.source) {
             return Err(DropReason::FlowCut);
         }
@@ -392,19 +389,29 @@ fn vip_for(balancer: &Balancer, key: &FlowKey) -> Result<IpAddr, DropReason> {
     balancer.vip_like(key.destination).ok_or(DropReason::NoListener)
 }
 
-/// Whether a network still has a way to a balancer's VIP.
+/// Whether a client's network still has a way for its flow to a balancer's VIP.
 pub fn check_route(
     view: &View,
     network: Id,
     balancer: &Balancer,
-    vip: IpAddr,
+    flow: &Flow,
 ) -> Result<(), DropReason> {
+    let vip = flow.original.destination;
     let is_on_it = view.tenant.ports.get(balancer.port).is_some_and(|it| it.network() == network);
     let mut routers = view.tenant.interfaces.on_network(network, unspecified(vip));
     let has_way = is_on_it
-        || routers
-            .any(|it| view.tenant.leads_to_vip(Start::Network(network, it.mac), balancer, vip));
+        || routers.any(|it| {
+            let start = Start::Network(network, it.mac);
+            view.tenant.leads_to_vip(start, balancer, vip) || keeps_way(view, start, balancer, flow)
+        });
     if has_way { Ok(()) } else { Err(DropReason::NoRoute) }
+}
+
+/// Whether a VM's flow is an open TCP connection, whose route to the VIP is still there beside a better one.
+pub fn keeps_way(view: &View, start: Start, balancer: &Balancer, flow: &Flow) -> bool {
+    flow.protocol() == protocol::TCP
+        && flow.state() != State::HalfOpen
+        && view.tenant.still_leads_to_vip(start, balancer, flow.original.destination)
 }
 
 /// Whether the datagrams of a client on the outside now come by another middlebox than their `old` flow's, or by none.

@@ -49,7 +49,17 @@ pub fn from_vm<'a>(
     let start = Start::Network(view.port.network, link.destination);
     let called = packet.key.destination;
     let mut balancers = view.tenant.balancers.as_ref()?.with_vip(called);
-    let (id, _) = balancers.find(|(_, it)| view.tenant.leads_to_vip(start, it, called))?;
+    let (id, _) = balancers.find(|(_, balancer)| {
+        let is_its = |flow: &&Flow| {
+            let named = member::named(view, flow.peer, &flow.original);
+            !packet.reopens(flow) && named.is_ok_and(|it| it.0.balancer.port == balancer.port)
+        };
+        view.tenant.leads_to_vip(start, balancer, called)
+            || on_tuple
+                .map(|it| &it.flow)
+                .filter(is_its)
+                .is_some_and(|flow| member::keeps_way(view, start, balancer, flow))
+    })?;
     Some(client::request(view, id, meta, packet, on_tuple))
 }
 

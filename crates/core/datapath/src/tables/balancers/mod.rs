@@ -13,7 +13,7 @@ use std::{
 
 use meshgate_model::{Balancer, Id, Listener, Member, Object, Version};
 use meshgate_wire::{packet::FlowKey, peer::Health};
-pub use pool::{ASK_GAP, MAX_UNANSWERED, PoolTable};
+pub use pool::{ASK_GAP, LEASE_SLACK, MAX_UNANSWERED, PoolTable};
 
 use crate::{DropReason, time::Time};
 

@@ -30,6 +30,9 @@ const RECALL_GAP: Millis = Millis(400);
 /// How many members besides its own one new connection asks about.
 const MAX_FURTHER_ASKED: usize = 8;
 
+/// A lease lasts this much longer than its verdict is sure to, so that a chooser can use even the shortest.
+pub const LEASE_SLACK: Millis = Millis(100);
+
 /// How long a chooser goes by a member's count of connections.
 const COUNT_LASTS: Millis = Millis(100);
 
@@ -270,8 +273,7 @@ impl PoolTable {
     pub fn hear(&mut self, Health { member, is_healthy, lasts, open }: Health, now: Time) -> bool {
         let mut is_news = false;
         if self.needs_leases() {
-            let lasts =
-                if self.goes_by_load() && is_healthy { lasts.min(COUNT_LASTS) } else { lasts };
+            let lasts = lasts.min(self.longest_lease(is_healthy));
             self.edit_lease(member, |lease| {
                 let heard = if is_healthy { Heard::Healthy } else { Heard::Failed };
                 is_news = lease.heard != heard || now >= lease.until;
@@ -282,6 +284,17 @@ impl PoolTable {
             });
         }
         is_news | (self.recalled.1.remove(&member) && self.recalled.1.is_empty())
+    }
+
+    /// The member's host may still have an earlier monitor. And a first check decides alone, so a failure can end at any time.
+    fn longest_lease(&self, is_healthy: bool) -> Millis {
+        match self.monitor() {
+            _ if !is_healthy => SILENT_GAP * 2,
+            Some(it) if !self.goes_by_load() => {
+                Millis::from_secs(it.delay_s.max(1).into()) * it.fall.max(1).into() + LEASE_SLACK
+            }
+            _ => COUNT_LASTS,
+        }
     }
 
     /// The member's host is there, and has no verdict yet. Its guest may hang, so it is waited for only if no other member would be right.

@@ -23,6 +23,12 @@ impl Tenant {
             && way_out.is_some_and(|it| it.network == port.network())
     }
 
+    /// The same by any of the first router's routes. An open TCP connection keeps such a way beside a better route to a middlebox.
+    pub fn still_leads_to_vip(&self, start: Start, balancer: &Balancer, vip: IpAddr) -> bool {
+        let network = self.ports.get(balancer.port).map(|it| it.network());
+        network.is_some_and(|network| self.has_route_onto(start, vip, network, |hop| hop == vip))
+    }
+
     /// Whether routers join the subnet of a member's `address` on `network` to a VIP's, and none of them forwards between the two.
     /// A member that has named its subnet may have no such router.
     pub fn is_parted_from(&self, balancer: &Balancer, network: Id, address: IpAddr) -> bool {

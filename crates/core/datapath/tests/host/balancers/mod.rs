@@ -662,6 +662,25 @@ fn a_connection_to_a_floating_ip_outlasts_a_new_route_to_a_middlebox() {
 }
 
 #[test]
+fn a_vms_connection_outlasts_a_new_route_to_a_middlebox() {
+    for keeps_source in [false, true] {
+        let Site { mut world, client, .. } = Site::new(keeps_source, 4);
+        let filter = world.vm(1, "10.0.0.200");
+        let open = Vec::from_iter((0..20).map(|_| world.connect(client, VIP, TCP).unwrap()));
+        world.edit(|cloud| {
+            cloud.port(filter).port_security = false;
+            cloud.route(ROUTER, "10.0.0.100/32", "10.0.0.200");
+        });
+        assert!(open.iter().all(|it| world.works(it)));
+        let syn = world.packet(client, VIP, Kind::tcp("S", 1, 0));
+        assert_eq!(world.send(client, &syn).unwrap().0, filter.into());
+
+        world.edit(|cloud| cloud.router(ROUTER).up = false);
+        assert!(open.iter().all(|it| world.is_dead(it)));
+    }
+}
+
+#[test]
 fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
     let mut site = Site::new(false, 70);
     site.edit(site.pool, |it| {

@@ -112,6 +112,33 @@ fn a_failed_member_gets_no_connection_after_its_monitors_time_and_comes_back() {
 }
 
 #[test]
+fn a_host_that_lacks_a_tighter_monitor_gives_no_lease_by_the_last_one() {
+    let mut it = Monitored::new(2, []);
+    it.edit_monitor(|monitor| monitor.delay_s = 60);
+    it.wait(2_000);
+    it.site.world.cut(0, true);
+    it.edit_monitor(|monitor| monitor.delay_s = 1);
+    assert!(!it.syns(10, 100).contains(&0));
+    it.site.world.cut(0, false);
+    it.closed.insert(0);
+    it.wait(4_000);
+    assert_eq!(it.syns(10, 100), [0, 20]);
+}
+
+#[test]
+fn a_member_that_a_first_check_has_brought_back_is_soon_used() {
+    let mut it = Monitored::new(1, [0]);
+    it.edit_monitor(|monitor| (monitor.delay_s, monitor.rise) = (30, 3));
+    it.wait(2_000);
+    assert_eq!(it.syns(1, 100), [0]);
+    it.closed.clear();
+    it.site.world.store_down = false;
+    it.site.world.restart(0, Disk::Kept);
+    it.wait(2_000);
+    assert_eq!(it.syns(1, 100), [2]);
+}
+
+#[test]
 fn a_dead_host_costs_a_quiet_chooser_a_short_wait_and_a_busy_one_none() {
     for is_busy in [false, true] {
         let mut it = Monitored::new(2, []);
