@@ -3,13 +3,18 @@
 //! The floor is a version that took a permission away, and that every host has had time to get. A receiver
 //! compares it with the version in each packet. A sender does not know its receiver's version, unless that has
 //! shown it lately. So until then its packets say which version they need. Otherwise each end judges only its own port.
+//!
+//! No floor rises while the control plane is out. An agent then [judges the far end](crate::pipeline::FarEnd) too, if that lacks a revocation.
 
 use std::mem::{replace, take};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_model::{HostId, TenantId, Version};
-use meshgate_wire::tunnel::{Header, Objection};
+use meshgate_wire::{
+    peer::Message,
+    tunnel::{Header, Objection},
+};
 
 use crate::time::{Millis, Time};
 
@@ -21,6 +26,15 @@ const SILENCE: Millis = Millis(10_000);
 const MAX_PEERS: usize = 1 << 20;
 
 type Versions = HashMap<(TenantId, HostId), Version, FixedState>;
+
+/// What an agent with that floor and version tells a host which has `shown` its own. Nothing, unless that is behind.
+pub fn answer(shown: Version, (floor, version): (Version, Version)) -> Option<Message> {
+    (shown < version).then_some(if shown < floor {
+        Message::BelowFloor { floor }
+    } else {
+        Message::HasEnough
+    })
+}
 
 /// The versions that other hosts have shown.
 #[derive(Default)]

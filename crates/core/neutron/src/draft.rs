@@ -8,7 +8,8 @@ use std::{
 };
 
 use meshgate_model::{
-    Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
+    Change, Effect, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId,
+    Version,
 };
 
 pub(crate) use others::Guard;
@@ -153,6 +154,14 @@ impl Draft {
         if records.is_empty() && self.tenant.head.last_id == self.before.head.last_id {
             return (self.before, None);
         }
+        let takes_away = |(id, record): &(Id, Option<Record>)| {
+            let old = self.before.resource(*id).and_then(Resource::object);
+            let (old, new) = (old.as_ref(), record.as_ref().and_then(|it| it.object.as_ref()));
+            old != new && Effect::of(old, new).takes_away
+        };
+        let earlier = self.before.head.last_revocation();
+        let revoked = if records.iter().any(takes_away) { written } else { earlier };
+        (self.tenant.head.revoked, self.tenant.head.revoked_as_of) = (revoked, written);
         let change = Change { tenant: self.tenant.id(), head: self.tenant.head.clone(), records };
         (self.tenant, Some(change))
     }

@@ -43,8 +43,9 @@ impl Agent {
 
     /// Says what its config has taken away.
     pub fn learn_revocations(&mut self, news: &[(TenantId, Version)]) {
-        if let Self::Host(host) = self {
-            host.learn_revocations(news);
+        match self {
+            Self::Host(host) => host.learn_revocations(news),
+            Self::Gateway(gateway) => gateway.learn_revocations(news),
         }
     }
 

@@ -1,6 +1,6 @@
-//! A host that has stood still for seconds holds its guests' packets until it has caught up.
+//! A host that has stood still for seconds holds all frames until it has caught up.
 //!
-//! It may have fallen below [a floor](crate::floor) meanwhile, and its peers would then drop all that it sends. It knows that it
+//! It may have fallen below [a floor](crate::floor) meanwhile, and would then let through what has been forbidden. It knows that it
 //! has stood still, and that its relay is not merely silent, because it finds that silence late.
 
 use std::ops::Range;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use meshgate_model::{HostRef, ObjectRef};
+use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{Ethernet, Ip, protocol},
     peer::Message,
@@ -11,6 +11,7 @@ use meshgate_wire::{
 };
 
 use super::{
+    gate::Gate,
     hints::Hint,
     queue::Wait,
     verdict::{SideEffect, Verdict},
@@ -19,7 +20,8 @@ use super::{
 use crate::{
     DropReason,
     conntrack::Side,
-    pipeline::{CtState, can_open},
+    pipeline::{Allowed, CtState, FarEnd, Firewall, View, can_open},
+    tables::PortEntry,
     time::Millis,
 };
 
@@ -48,10 +50,10 @@ pub fn check(
     };
     // A gateway judges nothing that a floor is about.
     if header.version < tenant.floor && !is_from_gateway {
-        tell(Hint::Behind(sender, port.tenant), Message::BelowFloor);
+        tell(Hint::Behind(sender, port.tenant), Message::BelowFloor { floor: tenant.floor });
         return Some(DropReason::BelowFloor.into());
     }
-    let mut objection = header.objection.or(frame.trailer);
+    let mut objection = header.objection.or(frame.trailer).filter(|it| *it != Objection::AsCall);
     if objection == Some(Objection::Wholly) {
         let is_cleared =
             |(tenant, by, at)| (tenant, by) == (port.tenant, sender) && host.now < at + CLEARANCE;
@@ -74,12 +76,80 @@ pub fn await_change(header: &Header, effects: &mut Vec<SideEffect>) -> Verdict {
     Verdict::Defer(Wait::Config, port_of(header), DropReason::LacksChange)
 }
 
-/// Whether this host would give a packet from the outside to another address or port than its gateway names.
-pub fn is_misled(link: Ethernet, ct_state: &CtState) -> bool {
+/// Whether a packet that this host's config allows needs its sender's, which is newer. That may forbid it as a call.
+/// Or its gateway may name another address or port than this host would give it to.
+pub fn must_wait(
+    view: &View,
+    (header, link): (&Header, Ethernet),
+    packet: &Ip<&[u8]>,
+    ct_state: &CtState,
+) -> bool {
+    let advice = if header.source == End::OUTSIDE { Advice::of(link) } else { Advice::default() };
+    let is_call = ct_state.flow().map_or_else(
+        || can_open(packet.protocol(), packet.transport()),
+        |it| it.opener == Side::Peer,
+    );
+    let lacks = |distance| Objection::Floor(distance).needs(header) > view.tenant.version;
     let own = ct_state.flow().map(|it| it.sent_by(Side::Vm));
-    own.zip(Advice::of(link).private).is_some_and(|(own, named)| {
-        own.source != *named.ip() || named.port() != 0 && own.source_port != named.port()
-    })
+    is_call && (header.objection == Some(Objection::AsCall) || advice.for_call.is_some_and(lacks))
+        || own.zip(advice.private).is_some_and(|(own, named)| {
+            own.source != *named.ip() || named.port() != 0 && own.source_port != named.port()
+        })
+}
+
+/// Whether that host may lack a revocation which no floor will hold it to, since this one's do not rise.
+#[inline]
+pub fn is_unsettled(host: &HostView, gate: &Gate, peer @ (tenant, id): (TenantId, HostId)) -> bool {
+    let peers = &host.config.peers;
+    gate.is_adrift(host.now)
+        && Some(id) != host.config.id()
+        && host
+            .config
+            .tenant(tenant)
+            .is_some_and(|it| it.floor < it.revoked() && !peers.has(peer, it.revoked()))
+}
+
+/// What this host's config says at the `far` port of a packet that `side` has sent, and that its own port allows.
+#[cold]
+pub fn judge_far_end(
+    view: &View,
+    far: PortEntry,
+    (side, packet): (Side, &Ip<&[u8]>),
+    ct_state: &CtState,
+) -> Result<Allowed, DropReason> {
+    let (tenant, key) = (view.tenant, packet.key());
+    let outwards = if side == Side::Vm { key } else { key.reversed() };
+    let has = |port, address| tenant.ports.fixed_ips(port).any(|it| it == address);
+    if !tenant.may_have(far, outwards.destination) {
+        return Err(DropReason::NotItsAddress);
+    }
+    // A middlebox's flows need not be those of either end.
+    if !has(far.id(), outwards.destination)
+        && tenant
+            .port_with(far.network(), outwards.destination)
+            .is_none_or(|it| it.id() != far.id())
+    {
+        return Ok(Allowed::Surely);
+    }
+    let flow = ct_state.flow().filter(|_| has(view.id, outwards.source));
+    let peer_groups = &tenant.groups_of(far.id(), view.id, outwards.source);
+    let end = FarEnd {
+        firewall: Firewall::of(tenant, far),
+        is_stateless: far.is_stateless(),
+        peer_groups,
+    };
+    end.judge((side.other(), flow.map(|it| it.opener.other())), (key, packet.transport()))
+}
+
+/// Holds a port's packet until its receiver's host has shown that it can judge that by itself.
+pub fn ask_version(to: HostRef, port: ObjectRef, effects: &mut Vec<SideEffect>) -> Verdict {
+    effects.push(SideEffect::Hint(
+        Hint::AskVersion(to.id, port.tenant),
+        to,
+        port,
+        Message::AskVersion,
+    ));
+    Verdict::Defer(Wait::Version(to.id), port, DropReason::StalePeer)
 }
 
 /// Whether a packet opens a flow at its next host, and has room for a trailer within that MTU. Any datagram but a

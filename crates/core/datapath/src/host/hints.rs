@@ -20,6 +20,8 @@ pub enum Hint {
     Behind(HostId, TenantId),
     /// Showing a host or gateway this host's version of a tenant.
     HasVersion(HostId, TenantId),
+    /// Asking a host for its version of a tenant.
+    AskVersion(HostId, TenantId),
     /// Telling a host or gateway that a VM has moved.
     Moved(HostId, ObjectRef),
     /// Asking a host or gateway whether a port has stayed here.
@@ -35,6 +37,7 @@ impl Hint {
         match self {
             Self::Want(Want { tenant, .. })
             | Self::Behind(_, tenant)
+            | Self::AskVersion(_, tenant)
             | Self::HasVersion(_, tenant) => tenant,
             Self::Moved(_, port)
             | Self::AskStay(_, port)

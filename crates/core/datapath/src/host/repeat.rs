@@ -23,7 +23,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{
     broadcast::traffic::has_dhcp_port,
     commit::FlowUpdate,
-    egress,
+    egress, floor,
     gateways::Expectation,
     recovery::{self, Source},
     stage::StageView,
@@ -136,7 +136,10 @@ impl<'a> Question<'a> {
                 && header.version >= tenant.floor
                 && match tenant.lag_of(header.version) {
                     Lag::Level => true,
-                    Lag::Behind => header.source == End::OUTSIDE || is_own(),
+                    Lag::Behind => {
+                        header.source == End::OUTSIDE
+                            || is_own() && !host.config.has_rebound_since(header, host.now)
+                    }
                     Lag::Ahead | Lag::Stale => false,
                 }
         };
@@ -229,7 +232,7 @@ pub fn recall(
                 .ok()
                 .is_none_or(|it| host.contact.check((&it, header), effects).is_some())
     };
-    if header.map_or(host.absence.holds_packets(host.now), |it| is_cut_off(it, effects))
+    if header.is_some_and(|it| is_cut_off(it, effects))
         || recovery::check_flow(host, local, (source, packet), &ct_state, effects).is_some()
         || is_for_member
             && host.balancer.check_lease(host, (port, tenant), &ct_state, effects).is_some()
@@ -243,10 +246,9 @@ pub fn recall(
         Target::Host(_, header) if !tenant.ports.needs_locating(way.peer, host.now) => {
             let (to, header) =
                 (host.config.hosts.get(way.host), Header { sender, version, ..header });
-            host.config
-                .objection((&header, to.id), || false)
-                .is_none()
-                .then_some(Target::Host(to, header))?
+            let is_current = host.config.objection((&header, to.id), || false).is_none()
+                && !floor::is_unsettled(host, host.gate, (port.tenant, to.id));
+            is_current.then_some(Target::Host(to, header))?
         }
         Target::Gateway(header, _) if !host.gateways.needs_check(host.now) => {
             let private_source = egress::source_to_record(&ct_state, packet, host.now);

@@ -1,8 +1,8 @@
 //! What a stage may read.
 
 use super::{
-    absence::Absence, balancer::Balancer, broadcast::Replicator, contact::Contact,
-    gateways::Gateways, neighbours::Neighbours, queue::Queues, view::HostView,
+    balancer::Balancer, broadcast::Replicator, contact::Contact, gate::Gate, gateways::Gateways,
+    neighbours::Neighbours, queue::Queues, view::HostView,
 };
 use crate::recovery::Renewals;
 
@@ -10,7 +10,7 @@ use crate::recovery::Renewals;
 #[derive(Clone, Copy)]
 pub struct StageView<'a> {
     pub host: HostView<'a>,
-    pub absence: &'a Absence,
+    pub gate: &'a Gate,
     pub contact: &'a Contact,
     pub gateways: &'a Gateways,
     pub queues: &'a Queues,

@@ -4,6 +4,7 @@
 //! apart, so that an IPv4 address takes four bytes and a tenant without IPv6 allocates nothing for it.
 
 mod address_groups;
+mod ages;
 pub mod balancers;
 #[cfg(test)]
 mod cost_tests;

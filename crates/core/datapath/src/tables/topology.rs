@@ -66,6 +66,16 @@ impl Topology {
         !self.tables.has_layout()
     }
 
+    /// Whether a port's network is up, and the router that translates for it, if any.
+    pub fn is_up(&self, network: Id, router: Option<Id>) -> bool {
+        self.tables.mtu(network).is_some() && router.is_none_or(|it| self.tables.is_router_up(it))
+    }
+
+    /// The groups in which rules see an address of the outside. Only a packet that turns round at a gateway has any.
+    pub fn groups_at(&self, address: IpAddr) -> &[Id] {
+        self.tables.public_port(address).map_or(&[], PortEntry::groups)
+    }
+
     /// Whether a port may send from a routed IPv6 address.
     pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
         let sender = self.tables.sender(id)?;

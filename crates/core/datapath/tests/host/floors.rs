@@ -30,7 +30,7 @@ fn connect(
 }
 
 /// Deletes a rule that no port has.
-fn revoke(world: &mut World) {
+pub fn revoke(world: &mut World) {
     let rule = Object::Rule(Rule { group: Id(9), ..Rule::default() });
     let rule = world.edit(|cloud| cloud.add(0, rule));
     world.edit(|cloud| cloud.delete(rule));

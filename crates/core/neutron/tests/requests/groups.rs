@@ -190,3 +190,21 @@ fn a_port_is_never_in_both_stateful_and_stateless_groups() {
     assert!(!api.sent(&port).0.is_stateless);
     assert_eq!(api.set("security_group", &groups[0], json!({"stateful": true}))["stateful"], true);
 }
+
+#[test]
+fn a_tenants_head_names_its_last_revocation_unless_an_older_release_has_written_since() {
+    let mut api = Api::new();
+    let head = |api: &Api| api.change.as_ref().unwrap().head.clone();
+    let group = api.create("security_group", json!({}));
+    let rule = json!({"security_group_id": group, "direction": "ingress"});
+    let rule = api.create("security_group_rule", rule);
+    api.delete(&format!("security-group-rules/{rule}"));
+    let revoked = head(&api).version;
+    let network = api.create("network", json!({}));
+    api.set("security_group", &group, json!({"name": "other"}));
+    api.port(&network);
+    let head = head(&api);
+    assert!(head.version > revoked && head.last_revocation() == revoked);
+    let version = head.version.next(head.version.epoch());
+    assert_eq!(meshgate_model::Head { version, ..head }.last_revocation(), version);
+}

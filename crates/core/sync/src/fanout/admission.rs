@@ -92,7 +92,6 @@ impl Fanout {
             return catalog;
         }
         let old = std::mem::replace(&mut self.catalog, catalog);
-        self.catalog.tenants.values_mut().for_each(|it| it.ripening.note(it.revoked, now));
         let before = old.revision;
         self.expel_removed();
         if before.epoch() < revision.epoch() {

@@ -17,6 +17,12 @@ pub(super) struct Ripening {
 }
 
 impl Ripening {
+    /// A revocation that a relay finds in the store may be of any age. If it is young, a host that lacks it is
+    /// cut off from a newcomer a little early.
+    pub fn loaded(revoked: Version) -> Self {
+        Self { ripe: revoked, waiting: [(revoked, Now::ZERO); 2] }
+    }
+
     /// Says which version is now the last revocation.
     pub fn note(&mut self, revoked: Version, now: Now) {
         let [first, last] = self.waiting;

@@ -241,7 +241,7 @@ impl Follower {
         self.version_floors.extend(held.copied());
     }
 
-    /// A relay takes the version at its start for the last that `revoked` anything. An agent that held
+    /// A relay takes the version at its start for the last that `revoked` anything, if an earlier release wrote it. An agent that held
     /// that version already knows better.
     fn narrow(&self, update: &Update, revoked: Version) -> Version {
         match (update.kind, self.revoked.get(&update.tenant)) {

@@ -61,3 +61,22 @@ fn an_agent_that_a_restore_has_erased_is_refused_and_named_unless_the_store_is_j
         assert_eq!(named, Vec::from_iter((!is_wiped).then(|| GATEWAY.to_string())));
     }
 }
+
+#[test]
+fn a_restarted_relay_gives_a_newcomer_the_stores_last_revocation_as_its_floor_at_once() {
+    let mut rig = Rig::new(3);
+    rig.write(TENANT, 2, Some(Object::Rule(Rule::default())));
+    rig.write(TENANT, 2, None);
+    let revoked = rig.versions[&TENANT];
+    rig.revoked = Some(revoked);
+    rig.write(TENANT, 4, Some(Object::Rule(Rule::default())));
+    rig.pass(8_000);
+    rig.restart_relay();
+    rig.connect(3);
+    rig.pass(200);
+    rig.write(TENANT, 1, Some(Object::Port(port(1, 3))));
+    rig.pass(400);
+    let follower = &rig.agents[&3].follower;
+    assert!(follower.revocations().contains(&(TENANT, revoked)));
+    assert_eq!(follower.version_floor(TENANT), revoked);
+}

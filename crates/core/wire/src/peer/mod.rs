@@ -19,7 +19,7 @@ use std::net::IpAddr;
 pub use balancer::*;
 pub use detours::*;
 pub use gateway_health::*;
-use meshgate_model::{AddressClaim, Generation, HostRef, Id, Mac};
+use meshgate_model::{AddressClaim, Generation, HostRef, Id, Mac, Version};
 use meshgate_schema::Schema;
 pub use moves::*;
 pub use nat_record::*;
@@ -55,10 +55,16 @@ pub enum Message {
     /// To the sender of a packet: its port is no longer here, as of the version in this message's header.
     #[schema(5)]
     Behind,
-    /// To the sender of a packet: its version is below this agent's floor.
+    /// To the sender of a packet: its version is below this agent's floor. Release 0.5.0 does not name that.
     #[schema(84)]
-    BelowFloor,
-    /// To the sender of a packet that has needed its whole version: this host has the one in this message's header.
+    BelowFloor {
+        #[schema(1)]
+        floor: Version,
+    },
+    /// To the host of a packet's receiver: answer with [`HasVersion`](Self::HasVersion).
+    #[schema(95)]
+    AskVersion,
+    /// To an agent that has needed or asked for it, or to a gateway that may know better: this host has the one in this message's header.
     #[schema(85)]
     HasVersion,
     /// The answer, if that is older than the sender's and yet not below its floor. The packets that wait may pass.

@@ -17,6 +17,9 @@ pub enum Objection {
     Wholly,
     /// Those that lack the one which is so far before it.
     Floor(u16),
+    /// All that lack the header's version, and would take the packet for a call. It takes the place of the marks.
+    /// Release 0.5.0 obeys it for an answer too.
+    AsCall,
 }
 
 /// Release 0.4.0 also sends the next number, which means no more than this one.
@@ -64,14 +67,22 @@ impl Objection {
 
     #[inline]
     pub(super) fn to_marks(self) -> Option<u8> {
-        (self == Self::Wholly).then_some(7)
+        match self {
+            Self::AsCall => Some(6),
+            Self::Wholly => Some(7),
+            Self::Floor(_) => None,
+        }
     }
 
-    /// Only release 0.4.0 sends 6 and 4.
+    /// Only release 0.4.0 sends 4.
     #[inline]
     pub(super) fn from_marks(bits: u8, kind: Kind, source: End) -> Option<Self> {
         let is_one = bits >= 6 || bits == 4 && source == End::OUTSIDE;
-        (kind == Kind::Data && is_one).then_some(Self::Wholly)
+        (kind == Kind::Data && is_one).then_some(if bits == 6 && source != End::OUTSIDE {
+            Self::AsCall
+        } else {
+            Self::Wholly
+        })
     }
 }
 
@@ -88,6 +99,8 @@ impl Header {
 pub struct Advice {
     /// How far before the header's version the floor is.
     pub floor: Option<u16>,
+    /// The same for the version that it needs if it is a call.
+    pub for_call: Option<u16>,
     /// Where a floating IP or a forward leads it. The port is zero unless it is forwarded.
     pub private: Option<SocketAddrV4>,
 }
@@ -95,6 +108,7 @@ pub struct Advice {
 /// The first byte of the destination MAC, which no member's name has.
 const ADVICE: u8 = 0xfc;
 const HAS_FLOOR: u8 = 2;
+const HAS_CALL: u8 = 8;
 
 /// Only release 0.4.0 sets these. Each comes with a further distance, and the second has no private end.
 const HAS_OBJECTION: u8 = 1;
@@ -107,7 +121,9 @@ impl Advice {
         let private = self.private.unwrap_or(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
         let ([high, low], [a, b, c, d]) = (private.port().to_be_bytes(), private.ip().octets());
         let [v, w] = self.floor.unwrap_or_default().to_be_bytes();
-        let destination = Mac([ADVICE, self.floor.map_or(0, |_| HAS_FLOOR), v, w, 0, 0]);
+        let [x, y] = self.for_call.unwrap_or_default().to_be_bytes();
+        let flags = self.floor.map_or(0, |_| HAS_FLOOR) | self.for_call.map_or(0, |_| HAS_CALL);
+        let destination = Mac([ADVICE, flags, v, w, x, y]);
         Ethernet { destination, source: Mac([high, low, a, b, c, d]), ether_type }
     }
 
@@ -127,6 +143,7 @@ impl Advice {
         ];
         Self {
             floor: distances.into_iter().filter(|it| flags & it.0 != 0).map(|it| it.1).min(),
+            for_call: (flags & HAS_CALL != 0).then(|| u16::from_be_bytes([x, y])),
             private: Some(private)
                 .filter(|it| flags & IS_SOURCE_NAT == 0 && !it.ip().is_unspecified()),
         }

@@ -76,6 +76,8 @@ impl Role for Stub {
 impl Inspect for Stub {
     fn id(&self) -> Option<HostId> { None }
     fn why_out_of_service(&self) -> Option<&'static str> { None }
+    fn learn_revocations(&mut self, _: &[(TenantId, Version)]) {}
+
     fn raise_floors(&mut self, _: &[(TenantId, Version)]) {}
     fn versions(&self) -> Vec<(TenantId, Version)> { Vec::new() }
     fn has_unreadable_config(&self) -> bool { false }

@@ -109,6 +109,10 @@ impl Executor {
                 self.config.cleared = Some((tenant, by, self.now));
                 self.queues.retry_tenant(tenant);
             }
+            SideEffect::BelowFloor(tenant, floor) => {
+                self.gate.hear_floor(config, (tenant, floor), *now)
+            }
+            SideEffect::Probe(gateway) => output.probe(config, gateway, sink),
             SideEffect::CheckGateway => self.check_gateway(sink),
             SideEffect::Balancer(event) => self.with_balancer(sink, |it, cx| it.handle(event, cx)),
             SideEffect::RefusedByLimit(listener) => {

@@ -30,7 +30,7 @@ macro_rules! stage {
     ($executor:ident) => {
         crate::host::stage::StageView {
             host: view!($executor),
-            absence: &$executor.absence,
+            gate: &$executor.gate,
             contact: &$executor.contact,
             gateways: &$executor.gateways,
             queues: &$executor.queues,
@@ -61,7 +61,6 @@ mod updates;
 use meshgate_wire::tunnel::Peers;
 
 use super::{
-    absence::Absence,
     addresses::Addresses,
     ahead::Ahead,
     apply::Waiting,
@@ -71,6 +70,7 @@ use super::{
     clock::Waking,
     config::Config,
     contact::Contact,
+    gate::Gate,
     gateways::Gateways,
     local::advertiser::Advertiser,
     metering::Metering,
@@ -121,7 +121,7 @@ pub struct Executor {
     pub addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
-    pub absence: Absence,
+    pub gate: Gate,
     contact: Contact,
     resets: Resets,
     pub qos: Qos,
@@ -168,7 +168,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
-            absence: Absence::default(),
+            gate: Gate::default(),
             contact: Contact::default(),
             resets: Resets::new(seed),
             qos: Qos::default(),

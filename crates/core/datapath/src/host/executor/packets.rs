@@ -8,7 +8,7 @@ use meshgate_wire::tunnel::{Header, Kind};
 use super::{Executor, copies};
 use crate::{
     Counter, DropReason, Sink,
-    conntrack::Side,
+    conntrack::{PortIndex, Side},
     host::{
         control, egress, ingress,
         queue::{Entry, Origin, Wait, Work},
@@ -102,6 +102,11 @@ impl Executor {
         let (mut effects, length) = (mem::take(&mut self.side_effects), bytes.len());
         let mut frame = Frame::default();
         let mut verdict = match *entry {
+            _ if self.gate.is_watching(self.now)
+                && let Some(held) = self.ask_gate((entry, came), bytes, &mut effects, sink) =>
+            {
+                held
+            }
             Entry::Vm { port, origin } => {
                 frame = self.parse(bytes);
                 self.decide_from_vm(port, (origin, came), &frame, &mut effects, sink)
@@ -191,16 +196,46 @@ impl Executor {
         Ok(Next::Done)
     }
 
-    /// The port first hears what the frame shows about its guest, which must not be lost even if that is overdue.
+    /// The verdict on a frame, if [the gate](crate::host::gate) holds it.
+    #[cold]
+    fn ask_gate(
+        &mut self,
+        (entry, came): (&Entry, Time),
+        bytes: &mut [u8],
+        effects: &mut Vec<SideEffect>,
+        sink: &mut dyn Sink,
+    ) -> Option<Verdict> {
+        let port = match *entry {
+            Entry::Vm { port, .. } | Entry::Wire { port } => port,
+            Entry::Port { header, .. } => {
+                ObjectRef { tenant: header.tenant, id: header.destination.port }
+            }
+            Entry::Tunnel { .. } | Entry::Unproved(_) | Entry::Message { .. } => return None,
+        };
+        let held = self.gate.check((&self.config, port), self.now, effects);
+        // A stage takes any effect for its own.
+        self.apply_side_effects(effects, sink);
+        let (held, frame) = (held?, self.parse(bytes));
+        Some(match *entry {
+            Entry::Vm { origin, .. } => {
+                self.hear_guest(port, (origin, came), &frame, effects, sink);
+                held
+            }
+            Entry::Port { ref header, .. } => ingress::hold_no_call(held, header, &frame),
+            _ => held,
+        })
+    }
+
+    /// The port hears what a frame shows about its guest, which must not be lost even if that is overdue or held.
     #[inline(always)]
-    fn decide_from_vm(
+    fn hear_guest(
         &mut self,
         port: ObjectRef,
         (origin, came): (Origin, Time),
         frame: &Frame,
         effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,
-    ) -> Verdict {
+    ) -> Option<PortIndex> {
         if let Origin::Device(Some(guest)) = origin {
             self.follow_guest(port, guest, sink);
         }
@@ -217,6 +252,19 @@ impl Executor {
             }
             self.apply_side_effects(effects, sink);
         }
+        index
+    }
+
+    #[inline(always)]
+    fn decide_from_vm(
+        &mut self,
+        port: ObjectRef,
+        (origin, came): (Origin, Time),
+        frame: &Frame,
+        effects: &mut Vec<SideEffect>,
+        sink: &mut dyn Sink,
+    ) -> Verdict {
+        let index = self.hear_guest(port, (origin, came), frame, effects, sink);
         let is_answer = !self.balancer.monitors.is_empty()
             && self.with_balancer(sink, |it, cx| it.monitors.take_answer(port, frame, cx));
         let local = index.and_then(|index| self.ports.get(index));

@@ -79,6 +79,9 @@ impl Executor {
                     && let Some(at) = self.now.0.checked_sub(span.0)
                 {
                     self.hear_contact(Time(at), self.now);
+                    let gateway = (&self.config, HostRef { id: header.sender, tunnel: from });
+                    let mut effects = self.gate.hear_gateway(gateway, FreshFor(span), self.now);
+                    self.apply_side_effects(&mut effects, sink);
                 }
                 Verdict::Local(None)
             }

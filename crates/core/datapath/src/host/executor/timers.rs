@@ -77,7 +77,7 @@ impl Executor {
         match timer {
             Timer::Ports => self.ports_due,
             Timer::Turns => self.turns.due(),
-            Timer::Absence => self.absence.due(),
+            Timer::Absence => self.gate.absence.due(),
             Timer::Confirmation => self.config.freshness.due(),
             Timer::VirtualIps => self.addresses.due(),
             Timer::Copies => self.replicator.due(),
@@ -97,7 +97,7 @@ impl Executor {
                 self.reconcile_all(sink);
             }
             Timer::Turns => self.offer_turns(sink),
-            Timer::Absence => match self.absence.on_timer(self.now) {
+            Timer::Absence => match self.gate.absence.on_timer(self.now) {
                 true => self.queues.retry_waiting_for(Wait::Config),
                 false => self.hurry_after_absence(self.now),
             },
@@ -126,7 +126,7 @@ impl Executor {
 
     /// Call it after each batch too, since a request is lost with its stream. Only one that names a tenant is answered at once.
     pub fn hurry_after_absence(&mut self, now: Time) {
-        if self.absence.awaits_confirmation(now)
+        if self.gate.absence.awaits_confirmation(now)
             && let Some(&tenant) = self.config.tenants.keys().next()
         {
             self.config.freshness.hurry(tenant, now);

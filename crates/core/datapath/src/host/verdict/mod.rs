@@ -142,6 +142,9 @@ pub enum SideEffect {
     ReplicateOnce(Replication, Vec<u8>),
     /// That agent has said that this host is not below its floor of the tenant.
     Cleared(TenantId, meshgate_model::HostId),
+    /// A peer has said that this host lacks that floor of the tenant.
+    BelowFloor(TenantId, Version),
+    Probe(HostRef),
     /// Probes the gateway in use, unless that is under way.
     CheckGateway,
     /// Probes every gateway, unless that has just been done.
