@@ -18,6 +18,9 @@ use meshgate_wire::{
 
 use crate::time::{Millis, Time};
 
+/// While a relay is fresh, a revocation is a floor so long after it has come, or after the process has started.
+pub const LONGEST_GRACE: Millis = Millis(3_000);
+
 /// Beyond so many peers, those that have been silent for one or two of these times are forgotten.
 const FEW_PEERS: usize = 200;
 const SILENCE: Millis = Millis(10_000);

@@ -1,4 +1,4 @@
-//! A host that has stood still for seconds holds all frames until it has caught up.
+//! A host that has stood still or been down for seconds holds all frames until it has caught up.
 //!
 //! It may have fallen below [a floor](crate::floor) meanwhile, and would then let through what has been forbidden. It knows that it
 //! has stood still, and that its relay is not merely silent, because it finds that silence late.
@@ -22,15 +22,26 @@ pub struct Absence {
     silent_at: Time,
     /// From when until when it holds packets.
     hold: Option<Range<Time>>,
+    /// Its process has started late, and has yet to hear a relay.
+    is_restart: bool,
 }
 
 impl Default for Absence {
     fn default() -> Self {
-        Self { silent_at: Time::NEVER, hold: None }
+        Self { silent_at: Time::NEVER, hold: None, is_restart: false }
     }
 }
 
 impl Absence {
+    /// For a process that starts [late](Self::late_from).
+    pub const RETURNED: Self = Self { silent_at: Time::ZERO, hold: None, is_restart: true };
+
+    /// From when the host would have stood still, unless it has found its relay silent in time.
+    pub fn late_from(&self) -> Option<Time> {
+        let late = (self.silent_at != Time::NEVER).then(|| self.silent_at + LATE);
+        self.hold.as_ref().map(|it| it.start).or(late)
+    }
+
     /// Packets may come before the timer has run.
     #[inline]
     pub fn holds_packets(&self, now: Time) -> bool {
@@ -51,9 +62,17 @@ impl Absence {
     /// A relay has spoken, and the config is known to have been the store's at `current_at`.
     pub fn hear_relay(&mut self, current_at: Time, now: Time) {
         self.note_silence(now);
-        self.silent_at = now + SILENCE;
+        (self.silent_at, self.is_restart) = (now + SILENCE, false);
         if let Some(hold) = self.hold.as_mut().filter(|hold| hold.start < current_at) {
             hold.end = now;
+        }
+    }
+
+    /// A gateway has no relay either, so a restart need not wait for one. After a pause, that gateway may have stood still too.
+    pub fn hear_of_outage(&mut self, now: Time) {
+        if self.is_restart {
+            self.note_silence(now);
+            self.hold.iter_mut().for_each(|hold| hold.end = now);
         }
     }
 

@@ -21,7 +21,7 @@ use crate::{
     DropReason,
     conntrack::Side,
     pipeline::{Allowed, CtState, FarEnd, Firewall, View, can_open},
-    tables::PortEntry,
+    tables::{PortEntry, is_private},
     time::Millis,
 };
 
@@ -67,7 +67,10 @@ pub fn check(
     }
     let advised = frame.link.filter(|_| is_from_gateway).and_then(|it| Advice::of(it).floor);
     let mut objections = objection.into_iter().chain(advised.map(Objection::Floor));
-    objections.any(|it| it.needs(header) > tenant.version).then(|| await_change(header, effects))
+    objections.any(|it| it.needs(header) > tenant.version).then_some(())?;
+    // The answer closes the gate, if that was a floor.
+    tell(Hint::HasVersion(sender, port.tenant), Message::HasVersion);
+    Some(await_change(header, effects))
 }
 
 /// Holds a packet until this host has its sender's version.
@@ -101,7 +104,7 @@ pub fn must_wait(
 #[inline]
 pub fn is_unsettled(host: &HostView, gate: &Gate, peer @ (tenant, id): (TenantId, HostId)) -> bool {
     let peers = &host.config.peers;
-    gate.is_adrift(host.now)
+    gate.floors_lag(host.now)
         && Some(id) != host.config.id()
         && host
             .config
@@ -123,8 +126,9 @@ pub fn judge_far_end(
     if !tenant.may_have(far, outwards.destination) {
         return Err(DropReason::NotItsAddress);
     }
-    // A middlebox's flows need not be those of either end.
-    if !has(far.id(), outwards.destination)
+    // A middlebox may pass a public address's packets on by a flow that has other ends.
+    if !is_private(outwards.destination)
+        && !has(far.id(), outwards.destination)
         && tenant
             .port_with(far.network(), outwards.destination)
             .is_none_or(|it| it.id() != far.id())

@@ -19,7 +19,7 @@ use super::{
     verdict::{SideEffect, Verdict},
 };
 use crate::{
-    DropReason,
+    DropReason, floor,
     time::{Millis, Time},
 };
 
@@ -46,6 +46,8 @@ pub struct Gate {
     pub absence: Absence,
     /// Zero at the start, since a host may have been cut off before it.
     adrift_at: Time,
+    /// A process waits out the grace of its log's revocations anew.
+    floors_from: Time,
     /// Each with the floor that this host lacks, and when it was told.
     closed: BTreeMap<TenantId, (Version, Time)>,
     probe_at: Time,
@@ -54,15 +56,25 @@ pub struct Gate {
 }
 
 impl Gate {
+    pub fn new(now: Time) -> Self {
+        Self { floors_from: now + floor::LONGEST_GRACE, ..Self::default() }
+    }
+
+    /// Whether a revocation may not become this host's floor in time.
+    #[inline]
+    pub fn floors_lag(&self, now: Time) -> bool {
+        self.is_adrift(now) || now < self.floors_from
+    }
+
     /// Whether [`check`](Self::check) may have a say.
     #[inline]
     pub fn is_watching(&self, now: Time) -> bool {
         self.is_adrift(now) || !self.closed.is_empty()
     }
 
-    /// Whether the host may be missing changes. Its own floors do not rise meanwhile.
+    /// Whether the host may be missing changes.
     #[inline]
-    pub fn is_adrift(&self, now: Time) -> bool {
+    fn is_adrift(&self, now: Time) -> bool {
         self.adrift_at <= now || self.absence.holds_packets(now)
     }
 
@@ -90,8 +102,13 @@ impl Gate {
     }
 
     /// Whether it holds that tenant's frames until the host has caught up.
-    pub fn is_closed(&self, config: &Config, tenant: TenantId) -> bool {
+    fn is_closed(&self, config: &Config, tenant: TenantId) -> bool {
         self.closed.get(&tenant).is_some_and(|it| stands(config, tenant, *it))
+    }
+
+    /// From when a restart must begin with a hold. That gives a gateway the time to close the gate again.
+    pub fn late_from(&self, now: Time) -> Option<Time> {
+        if self.closed.is_empty() { self.absence.late_from() } else { Some(now) }
     }
 
     /// A relay has sent all that it has, and said that its own copy is `stale`.
@@ -111,6 +128,9 @@ impl Gate {
         FreshFor(fresh_for): FreshFor,
         now: Time,
     ) -> Vec<SideEffect> {
+        if fresh_for == Millis(0) {
+            self.absence.hear_of_outage(now);
+        }
         if !(self.awaits_gateway && fresh_for >= RETURN && self.is_adrift(now)) {
             return Vec::new();
         }

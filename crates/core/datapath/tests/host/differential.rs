@@ -160,10 +160,26 @@ impl Run {
                 self.opened.contains(&(vm, ends, peer, out))
                     && self.rules_allow(vm, ends, peer, out)
             })
-            // Conntrack knows an answer by its addresses alone, whichever port its call has passed.
+            // An answer may take another way than its call, between two ports that may both have that address.
             || self.opened.iter().any(|it| {
-                (it.0, it.1, it.3) == (vm, ends, !out) && self.rules_allow(vm, ends, it.2, !out)
+                (it.0, it.1, it.3) == (vm, ends, !out)
+                    && self.rules_allow(vm, ends, it.2, !out)
+                    && [it.2, peer].into_iter().all(|it| self.stands_for(vm, it, *ends.2.ip()))
             })
+    }
+
+    /// Whether a peer is a port of the VM's project that may have this address, or the outside that has it.
+    fn stands_for(&self, vm: ObjectRef, peer: Option<ObjectRef>, address: Ipv4Addr) -> bool {
+        let Some(peer) = peer else { return !address.is_private() };
+        let address = IpAddr::V4(address);
+        let Some(Object::Port(port)) = self.world.cloud.tenants[&peer.tenant].1.get(&peer.id)
+        else {
+            return false;
+        };
+        (peer.tenant, port.project()) == (vm.tenant, self.port(vm).project())
+            && (!port.port_security
+                || port.fixed_ips.iter().any(|it| it.address == address)
+                || port.address_pairs.iter().any(|it| it.cidr.contains(&address)))
     }
 
     fn with_address(&self, address: Ipv4Addr) -> Option<ObjectRef> {

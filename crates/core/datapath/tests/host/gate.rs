@@ -112,8 +112,8 @@ fn a_host_whose_stream_is_seconds_late_learns_that_it_is_below_the_floor() {
 }
 
 #[test]
-fn a_host_that_wakes_from_a_pause_delivers_nothing_by_a_deleted_rule() {
-    for is_from_wire in [true, false] {
+fn a_host_that_wakes_from_a_pause_or_restarts_late_delivers_nothing_by_a_deleted_rule() {
+    for (is_from_wire, restarts) in [(true, false), (false, false), (true, true), (false, true)] {
         let (mut world, [own, _, far]) = site(World::with_wire());
         let call = |world: &mut World| match is_from_wire {
             true => machine_reaches(world, own),
@@ -126,8 +126,11 @@ fn a_host_that_wakes_from_a_pause_delivers_nothing_by_a_deleted_rule() {
         world.hosts[0].pause();
         world.edit(|cloud| cloud.delete(Cloud::INGRESS));
         world.wait(6_000);
-        world.hosts[0].resume(world.now);
-        assert!(!call(&mut world), "{is_from_wire}");
+        match restarts {
+            true => world.restart(0, Disk::Kept),
+            false => world.hosts[0].resume(world.now),
+        }
+        assert!(!call(&mut world), "{is_from_wire} {restarts}");
         world.wait(100);
         world.cut(0, false);
         world.wait(1_000);

@@ -109,6 +109,22 @@ fn no_packet_for_a_service_address_leaves_its_host_and_the_proxy_is_offered_only
     }
 }
 
+#[test]
+fn a_load_balancers_proxy_reaches_neither_the_resolver_nor_the_metadata_service() {
+    let mut world = World::new();
+    world.hosts[0].has_proxy = true;
+    world.restart(0, Disk::Kept);
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.detail(vm).proxy = Some(Default::default()));
+    for (to, kind) in
+        [("169.254.169.254:80", Kind::tcp("S", 1, 0)), ("169.254.169.253:53", Kind::Udp)]
+    {
+        let packet = world.packet(vm, to, kind);
+        assert!(world.send(vm, &packet).is_none());
+    }
+    assert_eq!([DropReason::EgressDenied, DropReason::NoProxy].map(|it| world.drops(it)), [2, 0]);
+}
+
 /// A case of the test in `scaling`. Only here has every port a name, because the harness's copies of
 /// so many strings leave work in the allocator that the next batch would be charged with.
 pub fn costs(world: &mut World, [client, ..]: [ObjectRef; 3]) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use meshgate_sync::timing::Now;
 
 use super::{Verdict, require};
-use crate::workload::{Connection, Party, Reset, Sent, Side, Step};
+use crate::workload::{Connection, History, Party, Reset, Sent, Side, Step};
 
 /// When each connection's client and server first got one.
 #[derive(Default)]
@@ -28,6 +28,29 @@ impl Resets {
             }
         }
         is_taken
+    }
+
+    /// One that no socket takes must still answer a segment of a connection, and reach the project of its end.
+    pub fn check_known(
+        party: Party,
+        reset: Reset,
+        (all, history): (&[Connection], &History),
+    ) -> Verdict {
+        let project = |party: Party| party.map(|vm| history.project_of(vm));
+        let is_answer = |it: &Connection| {
+            let server = it.callee.map(|it| (it.party, it.to, it.from));
+            let mut ends = [Some((it.client, it.from, it.to)), server].into_iter().flatten();
+            reset.has_number_of(it)
+                && ends.any(|(end, own, other)| {
+                    (project(end), own, other) == (project(party), reset.to, reset.from)
+                })
+        };
+        require!(
+            all.iter().any(is_answer),
+            "leak",
+            "{party:?} got {reset:?}, of no connection of its own"
+        );
+        Ok(())
     }
 
     /// A packet has reached the other end of its connection.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use meshgate_model::{ObjectRef, Version};
+use meshgate_sync::timing::Now;
 
 use super::{
     Arrival, Verdict,
@@ -14,9 +15,12 @@ use super::{
 };
 use crate::{
     Coverage,
-    scenario::Fleet,
+    scenario::{Fleet, ms},
     workload::{Callee, Connection, History, Protocol, Sent, Side, State, Step, paths},
 };
+
+/// A packet waits for 900 ms at most at each of its two ports.
+const LONGEST_HOLD: Now = ms(1_800);
 
 /// A VM, the host that handled its packet, and what that held of its tenant then.
 #[derive(Clone, Copy, Debug)]
@@ -32,15 +36,15 @@ pub struct End {
 pub struct Verdicts {
     /// By mark.
     senders: BTreeMap<usize, End>,
-    /// By mark, the version at which its host read it. That may have passed it by any since, and then held it.
-    taken: BTreeMap<usize, Version>,
+    /// By mark, the version at which its host read it, and when. That may have passed it by any since, and then held it.
+    taken: BTreeMap<usize, (Version, Now)>,
     /// By connection.
     openers: BTreeMap<usize, Version>,
 }
 
 impl Verdicts {
-    pub fn taken(&mut self, mark: usize, version: Version) {
-        self.taken.entry(mark).or_insert(version);
+    pub fn taken(&mut self, mark: usize, taken: (Version, Now)) {
+        self.taken.entry(mark).or_insert(taken);
     }
 
     /// Only a packet's first step counts.
@@ -60,7 +64,7 @@ impl Verdicts {
     pub fn arrived(
         &mut self,
         (arrival, (host, binding), relation): (&Arrival, (usize, Version), Relation),
-        cloud: (&History, &Order),
+        (cloud, now): ((&History, &Order), Now),
         coverage: &mut Coverage,
     ) -> Verdict {
         let Arrival { party, packet, version, sent, connection, .. } = *arrival;
@@ -89,7 +93,7 @@ impl Verdicts {
         // What the receiver knows binds a client's held packet too, below.
         let taken = self.taken.get(&packet.mark);
         let as_sent = |end: Option<End>, is_allowed: &dyn Fn(&State, ObjectRef) -> bool| {
-            let passed_earlier = end.zip(taken).and_then(|(end, &since)| {
+            let passed_earlier = end.zip(taken).and_then(|(end, &(since, _))| {
                 let held = cloud.1.received(end.host, end.vm.tenant, since);
                 let ends =
                     held.take_while(|&it| it < end.version).map(|version| End { version, ..end });
@@ -99,7 +103,10 @@ impl Verdicts {
         };
         let (client, server) = match sent.side {
             Side::Client => (as_sent(client, &may_call), server),
-            Side::Server if client.zip(server).is_some_and(|(a, b)| a.host == b.host) => {
+            Side::Server
+                if client.zip(server).is_some_and(|(a, b)| a.host == b.host)
+                    && taken.is_some_and(|it| now < it.1 + LONGEST_HOLD) =>
+            {
                 (client, as_sent(server, &may_answer))
             }
             Side::Server => (client, server),
@@ -121,10 +128,26 @@ impl Verdicts {
             && connection.is_private()
             && sent.side == Side::Client
         {
-            let [client, server] = [(client, server), (server, client)]
-                .map(|(it, other)| Some(End { version: it.version.max(other.binding), ..it }));
-            require!(allows(client, cloud, may_call), "stale-sender", "{}", denied(client));
-            require!(allows(server, cloud, may_answer), "stale-receiver", "{}", denied(server));
+            // A restore may have brought back what the erased history had taken away.
+            let bound = |it: End, other: End, is_allowed: &dyn Fn(&State, ObjectRef) -> bool| {
+                let at = |version: Version| Some(End { version: it.version.max(version), ..it });
+                let mut since =
+                    cloud.0.since(it.vm.tenant, other.binding).iter().map(|it| it.version);
+                let restored =
+                    since.find(|it| it.epoch() > other.binding.epoch() && *it <= other.version);
+                [other.binding]
+                    .into_iter()
+                    .chain(restored)
+                    .any(|it| allows(at(it), cloud, is_allowed))
+            };
+            let lacks = |it: End, other: End| denied(Some(End { version: other.binding, ..it }));
+            require!(bound(client, server, &may_call), "stale-sender", "{}", lacks(client, server));
+            require!(
+                bound(server, client, &may_answer),
+                "stale-receiver",
+                "{}",
+                lacks(server, client)
+            );
         }
         match sent.side {
             Side::Server if paths::is_routed(connection.to) => {

@@ -188,7 +188,7 @@ impl World {
         let mark = Packet::parse(frame.get(ETHERNET_BYTES..)?).ok()??.mark;
         let held = self.checks.order.held(host, vm.tenant);
         let version = held.or_else(|| Some(self.history.latest(vm.tenant)?.version))?;
-        self.checks.verdicts.taken(mark, version);
+        self.checks.verdicts.taken(mark, (version, self.io.now));
         Some(())
     }
 
@@ -199,7 +199,7 @@ impl World {
         let vm =
             [connection.client, connection.callee.and_then(|it| it.party)][sent.side as usize]?;
         let version = self.checks.order.held(host, vm.tenant)?;
-        let binding = self.checks.graces[host].binding(vm.tenant);
+        let binding = self.checks.graces[host].binding(vm.tenant, self.io.now);
         self.checks.verdicts.left((mark, sent), End { vm, host, version, binding });
         Some(())
     }
@@ -236,15 +236,18 @@ impl World {
             return verdict;
         }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
-        if let Some(reset) = Reset::parse(bytes)
-            && party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent))
-            && self.checks.resets.delivered(party, reset, &self.guests.connections, self.io.now)
-        {
-            self.coverage.count(party.map_or("reset for the outside", |_| "reset for a guest"));
-            return Ok(());
-        }
         if party.and_then(|vm| self.answer_check(agent, vm, bytes)).is_some() {
             return Ok(());
+        }
+        if let Some(reset) = Reset::parse(bytes) {
+            let all = &self.guests.connections;
+            if party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent))
+                && self.checks.resets.delivered(party, reset, all, self.io.now)
+            {
+                self.coverage.count(party.map_or("reset for the outside", |_| "reset for a guest"));
+                return Ok(());
+            }
+            return Resets::check_known(party, reset, (all, &self.history));
         }
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
@@ -311,10 +314,11 @@ impl World {
             checks.rests.arrived(party, (packet.mark, sent, connection))?;
             let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
             let cloud = (&self.history, &checks.order);
-            let binding = party.map_or(Version::ZERO, |vm| checks.graces[agent].binding(vm.tenant));
+            let binding =
+                party.map_or(Version::ZERO, |vm| checks.graces[agent].binding(vm.tenant, now));
             checks.verdicts.arrived(
                 (&arrival, (agent, binding), relation),
-                cloud,
+                (cloud, now),
                 &mut self.coverage,
             )?;
             relation == Relation::Expected

@@ -110,7 +110,8 @@ impl Executor {
                 self.queues.retry_tenant(tenant);
             }
             SideEffect::BelowFloor(tenant, floor) => {
-                self.gate.hear_floor(config, (tenant, floor), *now)
+                self.gate.hear_floor(config, (tenant, floor), *now);
+                self.follow_gate(self.now);
             }
             SideEffect::Probe(gateway) => output.probe(config, gateway, sink),
             SideEffect::CheckGateway => self.check_gateway(sink),

@@ -168,7 +168,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
-            gate: Gate::default(),
+            gate: Gate::new(now),
             contact: Contact::default(),
             resets: Resets::new(seed),
             qos: Qos::default(),

@@ -97,10 +97,12 @@ impl Executor {
                 self.reconcile_all(sink);
             }
             Timer::Turns => self.offer_turns(sink),
-            Timer::Absence => match self.gate.absence.on_timer(self.now) {
-                true => self.queues.retry_waiting_for(Wait::Config),
-                false => self.hurry_after_absence(self.now),
-            },
+            Timer::Absence => {
+                if self.gate.absence.on_timer(self.now) {
+                    self.queues.retry_waiting_for(Wait::Config);
+                }
+                self.follow_gate(self.now);
+            }
             Timer::Confirmation => self.ask_for_confirmation(sink),
             Timer::VirtualIps => self.with_addresses(sink, Addresses::on_timer),
             Timer::Copies => {
@@ -124,8 +126,10 @@ impl Executor {
         }
     }
 
-    /// Call it after each batch too, since a request is lost with its stream. Only one that names a tenant is answered at once.
-    pub fn hurry_after_absence(&mut self, now: Time) {
+    /// Saves what a restart needs of the gate, and asks for the confirmation that ends a hold. Call it after each
+    /// batch too, since a request is lost with its stream. Only one that names a tenant is answered at once.
+    pub fn follow_gate(&mut self, now: Time) {
+        self.flows.guard.set_late_from(self.gate.late_from(now).map(|it| self.waking.uptime(it)));
         if self.gate.absence.awaits_confirmation(now)
             && let Some(&tenant) = self.config.tenants.keys().next()
         {

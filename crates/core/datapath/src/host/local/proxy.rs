@@ -27,6 +27,10 @@ pub fn service_for(destination: IpAddr) -> Option<&'static Service> {
 }
 
 fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
+    // A load balancer's proxy faces the outside, and may call only its VIP.
+    if request.view.port.proxy().is_some() {
+        return DropReason::EgressDenied.into();
+    }
     let is_served = request.frame.packet().is_some_and(|packet| {
         let key = packet.key();
         match (key.protocol, key.destination_port) {
