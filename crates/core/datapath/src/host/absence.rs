@@ -62,8 +62,10 @@ impl Absence {
     /// A relay has spoken, and the config is known to have been the store's at `current_at`.
     pub fn hear_relay(&mut self, current_at: Time, now: Time) {
         self.note_silence(now);
-        (self.silent_at, self.is_restart) = (now + SILENCE, false);
-        if let Some(hold) = self.hold.as_mut().filter(|hold| hold.start < current_at) {
+        self.silent_at = now + SILENCE;
+        // A new process's stream has no backlog.
+        let is_new = std::mem::take(&mut self.is_restart);
+        if let Some(hold) = self.hold.as_mut().filter(|hold| is_new || hold.start < current_at) {
             hold.end = now;
         }
     }

@@ -125,7 +125,7 @@ fn a_host_that_wakes_from_a_pause_or_restarts_late_delivers_nothing_by_a_deleted
         world.cut(0, true);
         world.hosts[0].pause();
         world.edit(|cloud| cloud.delete(Cloud::INGRESS));
-        world.wait(6_000);
+        wait_beside_fresh_gateways(&mut world, 6_000);
         match restarts {
             true => world.restart(0, Disk::Kept),
             false => world.hosts[0].resume(world.now),
