@@ -219,3 +219,17 @@ fn a_port_that_is_bound_elsewhere_reaches_nobody_from_its_old_host() {
         assert_eq!(world.arrival().is_some(), arrives, "{wait}");
     }
 }
+
+#[test]
+fn a_host_that_hears_nobody_goes_on_between_projects_even_after_a_restart() {
+    let mut world = World::new();
+    let vms = [(BLUE, "10.0.0.5"), (GREEN, "10.0.0.7")];
+    let [owner, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
+    world.cut(0, true);
+    (world.network, world.loses_handshakes) = (Box::new(|_| (0, false)), true);
+    for pause in [1_900, 1_200, 60_000] {
+        world.wait(pause);
+        assert!(reaches(&mut world, owner, guest) && reaches(&mut world, guest, owner), "{pause}");
+        world.restart(0, Disk::Kept);
+    }
+}
