@@ -22,7 +22,7 @@ pub struct Absence {
     silent_at: Time,
     /// From when until when it holds packets.
     hold: Option<Range<Time>>,
-    /// Its process has started late, and has yet to hear a relay.
+    /// Its process has started late, and has yet to hear a fresh relay.
     is_restart: bool,
 }
 
@@ -60,11 +60,11 @@ impl Absence {
     }
 
     /// A relay has spoken, and the config is known to have been the store's at `current_at`.
-    pub fn hear_relay(&mut self, current_at: Time, now: Time) {
+    pub fn hear_relay(&mut self, (is_fresh, current_at): (bool, Time), now: Time) {
         self.note_silence(now);
         self.silent_at = now + SILENCE;
         // A new process's stream has no backlog.
-        let is_new = std::mem::take(&mut self.is_restart);
+        let is_new = is_fresh && std::mem::take(&mut self.is_restart);
         if let Some(hold) = self.hold.as_mut().filter(|hold| is_new || hold.start < current_at) {
             hold.end = now;
         }

@@ -114,7 +114,7 @@ impl Gate {
     /// A relay has sent all that it has, and said that its own copy is `stale`.
     pub fn hear_relay(&mut self, config: &Config, stale: Millis, now: Time) {
         let current_at = config.freshness.current_at();
-        self.absence.hear_relay(current_at, now);
+        self.absence.hear_relay((stale <= STALE, current_at), now);
         self.closed.retain(|&tenant, closure| stands(config, tenant, *closure));
         if stale <= STALE && now.since(current_at) < LATE {
             (self.adrift_at, self.probe_at) = (now + SILENCE, now + Millis(GRACE.0 - stale.0));

@@ -226,7 +226,8 @@ fn a_host_that_hears_nobody_goes_on_between_projects_even_after_a_restart() {
     let vms = [(BLUE, "10.0.0.5"), (GREEN, "10.0.0.7")];
     let [owner, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
     world.cut(0, true);
-    (world.network, world.loses_handshakes) = (Box::new(|_| (0, false)), true);
+    world.network = Box::new(|_| (0, false));
+    world.loses_handshakes = true;
     for pause in [1_900, 1_200, 60_000] {
         world.wait(pause);
         assert!(reaches(&mut world, owner, guest) && reaches(&mut world, guest, owner), "{pause}");
