@@ -4,11 +4,13 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log"
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -28,8 +30,11 @@ func isCopy(etcd *etcdserver.EtcdServer) bool {
 func markCopies(etcd *etcdserver.EtcdServer, peers http.Handler) http.Handler {
 	return http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == rafthttp.RaftSnapshotPrefix {
-			keepIfDisputed(etcd)
-			if err := touch(copyMark(etcd)); err != nil {
+			err := keepIfDisputed(etcd)
+			if err == nil {
+				err = touch(copyMark(etcd))
+			}
+			if err != nil {
 				http.Error(reply, err.Error(), http.StatusInternalServerError)
 				return
 			}
@@ -39,24 +44,29 @@ func markCopies(etcd *etcdserver.EtcdServer, peers http.Handler) http.Handler {
 }
 
 // A database that differs from the leader's may be the only sound one. The names are those of data.rs.
-func keepIfDisputed(etcd *etcdserver.EtcdServer) {
+func keepIfDisputed(etcd *etcdserver.EtcdServer) error {
 	if _, err := os.Stat(filepath.Join(etcd.Cfg.MemberDir(), "disputed")); err != nil || isCopy(etcd) {
-		return
+		return nil
 	}
-	kept := filepath.Join(filepath.Dir(filepath.Clean(etcd.Cfg.DataDir)), "db.replaced")
-	_ = os.Remove(kept)
+	dir := filepath.Dir(filepath.Clean(etcd.Cfg.DataDir))
+	kept := filepath.Join(dir, fmt.Sprintf("db.disputed-%d", time.Now().UnixMilli()))
 	if err := os.Link(etcd.Cfg.BackendPath(), kept); err != nil {
-		log.Printf("cannot keep the disputed database: %v", err)
-		return
+		log.Printf("cannot keep the disputed database, so the leader's is refused: %v", err)
+		return err
 	}
 	log.Printf("the leader's database takes the place of a disputed one, which is kept as %s", kept)
+	return syncFolder(dir)
 }
 
 func touch(path string) error {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	folder, err := os.Open(filepath.Dir(path))
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,8 @@
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 // It also says how quick its disk is (vitals.go), hashes its database without stopping writes (hash.go), notes
 // when that is a copy (copies.go), takes part in reads of one round trip (reads.go), keeps a tenant's transactions
-// in order (order.go), lists the whole store cheaply (listing.go), tells clients of an election (terms.go), and ends its
-// probation without a restart (probation.go).
+// in order (order.go), lists the whole store cheaply (listing.go), tells clients of an election (terms.go), ends its
+// probation without a restart (probation.go), and judges only the writes that it is asked for by its quota (quota.go).
 package main
 
 import (
@@ -67,6 +67,7 @@ func run() error {
 		cfg.ListenMetricsUrls = nil
 	}
 	cfg.ListenPeerUrls, cfg.ListenClientUrls, cfg.ListenClientHttpUrls = nil, nil, nil
+	quota := takeOverQuota(cfg)
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func run() error {
 	case <-etcd.Server.StopNotify():
 		return nil
 	}
-	server, err := clientServer(cfg, etcd.Server)
+	server, err := clientServer(cfg, etcd.Server, quota)
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func caughtUp(server *etcdserver.EtcdServer) <-chan struct{} {
 	return done
 }
 
-func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server, error) {
+func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer, quota int64) (*grpc.Server, error) {
 	tls, err := limitTLS(cfg, cfg.ClientTLSInfo).ServerConfig()
 	if err != nil {
 		return nil, err
@@ -163,7 +164,7 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 		// Or gRPC measures the path with a ping after nearly every call, which costs three packets.
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ChainUnaryInterceptor(tellLastingQuota(), tellVoterCount(etcd), keepOrder()),
+		grpc.ChainUnaryInterceptor(judgeQuota(etcd, quota), tellVoterCount(etcd), keepOrder()),
 	}
 	if least := cfg.GRPCKeepAliveMinTime; least > 0 {
 		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: least}))

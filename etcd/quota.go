@@ -1,4 +1,5 @@
-// The supervisor may let etcd grow beyond the operator's quota for a while. Clients must not plan on that room.
+// Only the member that is asked for a write judges it by its quota, and clients ask the leader. In stock etcd any
+// member that applies a write beyond its own quota stops the writes of all, even one that is only catching up.
 package main
 
 import (
@@ -7,20 +8,45 @@ import (
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage"
 	"google.golang.org/grpc"
 )
 
-// That of `lasting_quota_bytes` in the supervisor's etcd/membership.rs.
-const lastingQuotaField = 1000
+const (
+	// That of `lasting_quota_bytes` in the supervisor's etcd/membership.rs.
+	lastingQuotaField = 1000
+	// A new epoch triples the others' quotas, and a member that has missed that must still catch up.
+	quotasUntilEtcdStops = 4
+)
 
-// Adds the operator's quota to each status.
-func tellLastingQuota() grpc.UnaryServerInterceptor {
-	quota, _ := strconv.ParseUint(os.Getenv("MESHGATE_LASTING_QUOTA"), 10, 64)
+// Returns the quota, and leaves etcd a higher one.
+func takeOverQuota(cfg *embed.Config) int64 {
+	quota := cfg.QuotaBackendBytes
+	cfg.QuotaBackendBytes *= quotasUntilEtcdStops
+	return quota
+}
+
+// Each status also gets the operator's quota. The supervisor may let etcd grow beyond that for a while, and clients
+// must not plan on that room.
+func judgeQuota(etcd *etcdserver.EtcdServer, quota int64) grpc.UnaryServerInterceptor {
+	lasting, _ := strconv.ParseUint(os.Getenv("MESHGATE_LASTING_QUOTA"), 10, 64)
+	full := &pb.AlarmRequest{MemberID: uint64(etcd.MemberID()), Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, stock grpc.UnaryHandler) (any, error) {
+		switch request.(type) {
+		case *pb.TxnRequest, *pb.PutRequest:
+			if cost := int64(new(storage.BackendQuota).Cost(request)); cost > 0 && etcd.Backend().Size()+cost >= quota {
+				_, _ = etcd.Alarm(ctx, full)
+				return nil, rpctypes.ErrGRPCNoSpace
+			}
+		}
 		reply, err := stock(ctx, request)
 		if status, isStatus := reply.(*pb.StatusResponse); isStatus && status != nil {
+			status.DbSizeQuota = quota
 			message := status.ProtoReflect()
-			message.SetUnknown(appendNumber(message.GetUnknown(), lastingQuotaField, quota))
+			message.SetUnknown(appendNumber(message.GetUnknown(), lastingQuotaField, lasting))
 		}
 		return reply, err
 	}

@@ -1,4 +1,4 @@
-// One call beside etcd's own, by which members compare their disks and CPUs.
+// Calls beside etcd's own, by which members compare their disks and CPUs, and test their links.
 package main
 
 import (
@@ -56,9 +56,15 @@ func serveVitals(server *grpc.Server) error {
 		reply.ProtoReflect().SetUnknown(fields)
 		return reply, nil
 	}
-	methods := []grpc.MethodDesc{{MethodName: "Vitals", Handler: answer}}
+	methods := []grpc.MethodDesc{{MethodName: "Vitals", Handler: answer}, {MethodName: "Echo", Handler: echo}}
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "meshgate.Member", Methods: methods}, nil)
 	return nil
+}
+
+// Shows whether large packets pass both ways.
+func echo(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	request := &emptypb.Empty{}
+	return request, decode(request)
 }
 
 // etcd does not export it, but the registry hands it to whoever registers the same.

@@ -36,6 +36,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} was given up, and has returned with writes that the store lacks. If another member's disk was old, confirmed writes are lost. Its --dir keeps them in given-up-*."
+      - alert: MeshgateStoreReplacedDisputedDatabase
+        expr: meshgate_store_disputed_copies > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The database of {{ $labels.instance }} differed from another member's, and has been replaced. It may have been the sound one. Its --dir keeps it as db.disputed-*."
       - alert: MeshgateStoreFilling
         expr: meshgate_store_size_bytes / meshgate_store_quota_bytes > 0.8
         for: 10m

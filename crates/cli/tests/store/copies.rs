@@ -63,6 +63,16 @@ async fn a_member_that_was_sent_a_database_without_a_record_does_not_outvote_one
 }
 
 #[tokio::test]
+async fn a_disputed_database_is_kept_when_the_leaders_takes_its_place() {
+    let (mut members, _writer) = with_a_member_that_needs_a_copy().await;
+    fs::write(members.path("data-2/etcd/member/disputed"), "").unwrap();
+    members.start_all().await;
+    let names = fs::read_dir(members.path("data-2")).unwrap().flatten().map(|it| it.path());
+    let kept = Vec::from_iter(names.filter(|it| it.to_string_lossy().contains("db.disputed-")));
+    assert!(matches!(&kept[..], [kept] if !places(kept, &[1; 500]).is_empty()), "{kept:?}");
+}
+
+#[tokio::test]
 async fn a_copy_that_every_member_has_agreed_with_is_a_witness() {
     let (mut members, writer) = with_a_member_that_needs_a_copy().await;
     members.start(C);

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 
@@ -329,9 +329,13 @@ impl Members {
     }
 
     pub async fn vouch(&self, member: usize, flags: &[&str]) -> Output {
+        self.force_start(member, self.empty_fleet().as_ref(), flags).await
+    }
+
+    pub async fn force_start(&self, member: usize, fleet: &Path, flags: &[&str]) -> Output {
         let mut command = tokio::process::Command::new(MESHGATE);
         command.args(["vouch", "--member", &self.address(member).to_string()]).args(flags);
-        command.arg("--fleet").arg(self.empty_fleet());
+        command.arg("--fleet").arg(fleet);
         let output = command.arg("--credentials").arg(self.path("credentials")).output().await;
         output.inspect(|it| eprint!("{}", String::from_utf8_lossy(&it.stderr))).unwrap()
     }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::time::Duration;
 
-use meshgate_model::{Id, Outcome, Refusal};
+use meshgate_model::{Id, Outcome, Refusal, Transaction};
 use meshgate_store::{Feed, Store};
 use rustix::process::Signal;
 use tokio::sync::mpsc::Receiver;
@@ -261,4 +261,40 @@ async fn a_member_that_misses_its_own_announcement_serves_as_soon_as_it_has_caug
     let has_timed_out = members.log(late).contains("failed to publish local member");
     assert!(!has_timed_out);
     writer.check().await;
+}
+
+/// The first member has a quota of 4 MiB, and its supervisor is frozen. The others have plenty.
+async fn with_one_small_quota() -> (Members, Writer) {
+    let mut members = Members::new(3);
+    members.flags = vec!["--quota-mib=4".into()];
+    members.start(0);
+    members.flags.clear();
+    members.start_all().await;
+    members.says(0, "serving").await;
+    members.signal_supervisor(0, Signal::STOP);
+    let writer = Writer { record_bytes: 100_000, ..Writer::new(&members).await };
+    (members, writer)
+}
+
+#[tokio::test]
+async fn a_member_that_only_applies_writes_beyond_its_quota_stops_none() {
+    let (members, writer) = with_one_small_quota().await;
+    let mut writer = Writer { store: members.client_of(1).await, ..writer };
+    writer.save(60).await;
+    assert!(!members.log(1).contains("short of space"));
+}
+
+#[tokio::test]
+async fn a_full_member_whose_supervisor_is_frozen_has_its_file_rewritten_by_the_others() {
+    let (members, writer) = with_one_small_quota().await;
+    let mut writer = Writer { store: members.client_of(0).await, record_bytes: 8, ..writer };
+    let globals = vec![("overwritten".into(), Some(vec![1; 100_000]))];
+    let overwrite = Transaction { globals, ..Transaction::default() };
+    eventually("it is full", async || {
+        matches!(writer.store.commit(&overwrite).await, Outcome::Refused(_) | Outcome::Unknown)
+            && writer.store.size().is_some()
+            && members.log(1).contains("short of space")
+    })
+    .await;
+    writer.save(2).await;
 }

@@ -63,6 +63,30 @@ async fn a_reboot_beside_a_dead_member_waits_for_it_or_for_an_operator_and_loses
     writer.check().await;
 }
 
+/// B runs all along, and would have a leader before A could end the epoch.
+#[tokio::test]
+async fn after_a_forced_start_no_member_serves_the_old_epoch() {
+    let (mut members, writer) = degraded(3, &[C]).await;
+    members.power_off(A);
+    members.start(A);
+    is_held_back(&members, A, &writer).await;
+    let (fleet, reader) = (members.path("hosts.json"), members.client_of(B).await);
+    let host = r#"{"name": "h", "role": "host", "tunnel": "127.0.0.1:6081"}"#;
+    std::fs::write(&fleet, format!(r#"{{"hosts": [{host}]}}"#)).unwrap();
+    members.clear_log(B);
+    assert!(members.force_start(A, &fleet, &[]).await.status.success());
+    // So B has shut its public port, and A does not have to be quick.
+    assert!(members.log(B).contains("starting etcd"));
+    eventually("B has a leader, and its store is closed", async || {
+        if let Ok(revision) = reader.revision().await {
+            assert!(revision.epoch().0 > 0, "the old epoch was served");
+            return true;
+        }
+        reader.why_closed().is_some()
+    })
+    .await;
+}
+
 /// The last writes are on A, which is gone, on C, and on B before its disk goes back. So most disks are current.
 #[tokio::test]
 async fn an_old_disk_that_is_forced_does_not_outvote_a_waiting_member_that_has_the_writes() {

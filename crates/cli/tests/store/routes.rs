@@ -114,3 +114,19 @@ async fn a_read_of_one_round_trip_needs_a_majority_and_shows_every_saved_write()
     members.all().filter(|&it| it != leader).for_each(|it| members.signal(it, Signal::STOP));
     assert_eq!(read_by_quorum(&reader).await, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_is_far_from_every_member_saves_its_writes() {
+    let members = Members::started(3).await;
+    let (mut args, delay) = (members.args(), watch::Sender::new(Duration::from_millis(420)));
+    for member in members.all() {
+        args.store[member] = delayed(members.address(member), delay.subscribe()).await.to_string();
+    }
+    let store = Store::connect(&args).await.unwrap();
+    let mut writer = Writer { store: store.clone(), ..Writer::new(&members).await };
+    eventually("a read", async || store.revision().await.is_ok()).await;
+    let mut feed = store.follow();
+    tokio::spawn(async move { while feed.recv().await.is_some() {} });
+    writer.save(2).await;
+    Writer { store: members.client().await, ..writer }.check().await;
+}

@@ -46,6 +46,10 @@ impl Default for RoundTrips {
 }
 
 impl RoundTrips {
+    pub fn latest(&self) -> Duration {
+        self.0.back().copied().unwrap_or_default()
+    }
+
     /// Adds one, and returns the median. A stall, however long, is only one of them.
     pub fn add(&mut self, round_trip: Duration) -> Duration {
         self.0.pop_front();

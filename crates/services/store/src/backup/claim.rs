@@ -3,18 +3,24 @@
 //! Every request of a restore is guarded by its claim, and each step moves the claim on. So a copy of a
 //! request that arrives late does nothing, and neither does a restore that another has taken over from.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::client::keys::{Span, Token};
+use crate::client::line::Line;
+use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const PARALLEL_BATCHES: usize = 16;
 /// How often a restore shows that it is alive.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How often it tries for a claim that another keeps writing.
@@ -99,6 +105,44 @@ impl<'a> Claim<'a> {
     pub async fn write(&self, mut guards: Vec<Compare>, writes: Vec<Op>) -> anyhow::Result<bool> {
         guards.push(self.is_held());
         self.send(guards, writes).await
+    }
+
+    /// The same for many batches of guards and writes, on a [`Line`], so that a slow link only takes longer.
+    pub async fn write_all(&self, batches: Vec<(Vec<Compare>, Vec<Op>)>) -> anyhow::Result<()> {
+        let guarded = |(mut guards, writes): (Vec<_>, _)| {
+            guards.push(self.is_held());
+            Txn { guards, writes }
+        };
+        let mut unsaved = BTreeMap::from_iter(batches.into_iter().map(guarded).enumerate());
+        let mut deadline = Instant::now() + WRITE_TIMEOUT;
+        while !unsaved.is_empty() {
+            let attempt = async {
+                let line = Line::open(&self.client.router).await?;
+                let numbers = Vec::from_iter(unsaved.keys().copied());
+                line.unless_silent(async {
+                    let (mut numbers, mut sent) = (numbers.into_iter(), FuturesUnordered::new());
+                    loop {
+                        for number in numbers.by_ref().take(PARALLEL_BATCHES - sent.len()) {
+                            let call = line.connection.call(unsaved[&number].clone());
+                            sent.push(call.map_ok(move |_| number));
+                        }
+                        let Some(number) = sent.try_next().await? else { return Ok(()) };
+                        unsaved.remove(&number);
+                        deadline = Instant::now() + WRITE_TIMEOUT;
+                    }
+                })
+                .await
+            };
+            if let Err(error) = attempt.await {
+                let may_pass = matches!(
+                    error.downcast_ref(),
+                    None | Some(CallError::NotTaken(_) | CallError::Uncertain(_))
+                );
+                ensure!(may_pass && Instant::now() < deadline, error);
+                self.client.router.pause().await;
+            }
+        }
+        Ok(())
     }
 
     /// Runs beside the restore, so that the supervisors can tell it from one that was killed.

@@ -3,7 +3,6 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use meshgate_model::restore::{kept_part, knows_fleet, merge};
 use meshgate_model::{
     Change, DecodeError, Epoch, Head, KEY_OVERHEAD_BYTES, Snapshot, TenantId, Version,
@@ -23,7 +22,6 @@ use crate::etcd::kv::{Compare, Op, Range};
 /// Within the default limits of an etcd that Meshgate does not run.
 const BATCH_WRITES: usize = 120;
 const BATCH_BYTES: usize = 1 << 20;
-const PARALLEL_BATCHES: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the supervisors may take to free what has been deleted.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(30);
@@ -301,9 +299,7 @@ async fn write(claim: &Claim<'_>, puts: Vec<Put>) -> anyhow::Result<()> {
             }
         }
     }
-    let writes: Vec<_> =
-        batches.into_iter().map(|(guards, all)| claim.write(guards, all)).collect();
-    stream::iter(writes).buffer_unordered(PARALLEL_BATCHES).try_collect::<Vec<_>>().await?;
+    claim.write_all(batches).await?;
     ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! A connection of its own for a long read. It has no deadline, and lasts as long as bytes arrive.
+//! A connection of its own for a long read, or for a restore's writes. It has no deadline, and lasts as long as bytes arrive.
 //!
 //! On the router's connections a slow link would hold up the probes too, and each would then look
 //! like a dead member.
@@ -30,7 +30,7 @@ const GIVE_UP_AFTER_TICKS: u32 = 20;
 /// How long the member may turn a read down, as during an election.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(10);
 
-pub(super) struct Line<'a> {
+pub(crate) struct Line<'a> {
     pub connection: Connection,
     router: &'a Router,
     route: Route,

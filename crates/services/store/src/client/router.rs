@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{Fuse, FusedFuture, join_all};
+use futures_util::future::{Fuse, FusedFuture, OptionFuture, join_all};
 use meshgate_wire::operator::MemberStatus;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::TIMEOUT;
 use super::testimony::{Testimony, tell};
 use crate::etcd::membership::{
-    AwaitTerm, GetStatus, GetVitals, ListMembers, Member, Status, Vitals,
+    AwaitTerm, Echo, GetStatus, GetVitals, ListMembers, Member, Status, Vitals,
 };
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 use crate::timing::{RoundTrips, timeout_awake};
@@ -25,8 +25,9 @@ use crate::timing::{RoundTrips, timeout_awake};
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A member that takes longer to give its status is left.
+/// A member that takes longer to give its status is left, unless it has just taken over a third of that too.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A member that takes longer to confirm a read is shown as not healthy.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that takes longer sets off probes.
@@ -388,19 +389,23 @@ async fn await_term(connection: Connection, after: u64) {
 }
 
 /// A connection that failed a probe is dropped: after a partition, a new one is quicker than
-/// waiting for TCP to back off.
+/// waiting for TCP to back off. A new one must pass large packets, or the next large write would block it again.
 async fn probe(address: &str, tls: &Tls, last: Probe, round_trips: &mut RoundTrips) -> Probe {
-    let connection = match last {
-        Probe::Up(connection, ..) => connection,
+    let began = Instant::now();
+    let (connection, expected, is_new) = match last {
+        Probe::Up(connection, ..) => (connection, round_trips.latest(), false),
         _ => match timeout_awake(CONNECT_TIMEOUT, Connection::open(address, tls)).await {
-            Some(Ok(connection)) => connection,
+            Some(Ok(connection)) => (connection, began.elapsed(), true),
             Some(Err(error @ ConnectError::Tls(_))) => return Probe::Unfit(error.to_string()),
             Some(Err(error)) => return Probe::Down(error.to_string()),
             None => return Probe::Silent,
         },
     };
     let asked_at = Instant::now();
-    match timeout_awake(STATUS_TIMEOUT, connection.call(GetStatus {})).await {
+    let echo = OptionFuture::from(is_new.then(|| connection.call(Echo::LARGE)));
+    let ask = async { tokio::join!(connection.call(GetStatus {}), echo).0 };
+    let patience = (3 * expected).clamp(STATUS_TIMEOUT, MAX_STATUS_TIMEOUT);
+    match timeout_awake(patience, ask).await {
         Some(Ok(status)) => match check_release(&status.version) {
             Ok(()) => Probe::Up(connection, status, round_trips.add(asked_at.elapsed())),
             Err(reason) => Probe::Unfit(reason),

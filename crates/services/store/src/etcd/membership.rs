@@ -196,6 +196,23 @@ impl Call for Ping {
     type Response = Done;
 }
 
+/// More than a jumbo frame, which the etcd in `etcd/` sends back. Any other refuses it, once it has arrived or sooner.
+#[derive(Clone, Message)]
+pub(crate) struct Echo {
+    #[prost(bytes = "bytes", tag = "1")]
+    padding: bytes::Bytes,
+}
+
+impl Echo {
+    pub const LARGE: Self = Self { padding: bytes::Bytes::from_static(&[0; 10_000]) };
+}
+
+impl Call for Echo {
+    const PATH: &'static str = "/meshgate.Member/Echo";
+    const NEEDS_LEADER: bool = false;
+    type Response = Done;
+}
+
 /// Only the etcd in `etcd/` answers it, and only under a supervisor.
 #[derive(Clone, Message)]
 pub(crate) struct GetVitals {}

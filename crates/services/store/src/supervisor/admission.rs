@@ -11,6 +11,7 @@ use super::decision::{
     Decision, Hearing, Report, Situation, Stage, WentOn, absentees, decide, founding_token,
     lacks_a_log, without,
 };
+use super::epochs::enlist_running;
 use super::give_up::Absences;
 use super::peers::{gather, gather_by_any_way};
 use super::process::Launch;
@@ -68,7 +69,13 @@ pub(super) async fn admit(supervisor: &Arc<Supervisor>, failing: bool) -> Launch
             hearing,
         };
         let (config, reports) = (&supervisor.config, &situation.reports);
+        let is_epoch_ending = reports.iter().flatten().any(|it| {
+            it.is_forced && matches!(it.stage, Stage::Started | Stage::Led) && !it.is_failing()
+        });
         let launch = match (decide(&situation), majority) {
+            (_, Some(_)) if is_epoch_ending && forced.is_none() => {
+                Err("waiting for a member that was forced to end the store's epoch".into())
+            }
             (_, Some(majority)) => {
                 // A word that came just now may be newer than that majority.
                 if forced.is_some() {
@@ -175,6 +182,9 @@ async fn claim(
     decision: Decision,
     given_up: &[usize],
 ) -> Result<Launch, String> {
+    if before.forced.is_some() {
+        enlist_running(supervisor, &before.reports).await?;
+    }
     supervisor.set_stage(Stage::Started);
     let token = founding_token(&before.reports);
     let heard = gather_by_any_way(supervisor).await;

@@ -14,6 +14,7 @@
 //! given-up-TERM-INDEX/ a copy of `etcd/` from when this member returned with writes that the others lack
 //! scratch/             a copy of `etcd/`, while that is being made or read
 //! db.replaced          the last database that gave way, in case it was the sound one
+//! db.disputed-TIME     each database that was replaced while nobody could tell whose was sound
 //! token                names the store that this member is founding
 //! seal                 rewritten at each start without a proof; see the rollback guard
 //! seal.stamp           shows, after a reboot too, whether the seal is a copy
@@ -43,6 +44,9 @@ const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
 const WENT_ON: &str = "went-on";
 const REPLACED: &str = "db.replaced";
+/// These two begin names.
+pub(super) const DISPUTED_COPY: &str = "db.disputed-";
+pub(super) const GIVEN_UP_COPY: &str = "given-up-";
 const TOKEN: &str = "token";
 const KEEPS_VOTE: &str = "keeps its vote\n";
 /// How long the etcd of a supervisor that was just killed may take to die, and its guard to be written.
@@ -134,6 +138,11 @@ impl Files {
     /// From now on the database is kept if another takes its place, also by etcd.
     pub fn note_dispute(&self) -> io::Result<()> {
         self.set(DISPUTED, Some(""))
+    }
+
+    /// Whether the database may be the only sound one, and so must never be deleted.
+    pub fn must_keep_database(&self) -> bool {
+        self.has(DISPUTED) && !self.has(COPIED) && self.database().exists()
     }
 
     /// Call it once every member has agreed with the database, which had this [stamp](Self::copy_stamp).
@@ -319,7 +328,12 @@ impl DataDir {
         self.reread();
         // Damage that was copied can outvote a sound database. The member needs room for the next one first.
         let has_room = |free| free > 3 * self.files.database_bytes() + LOW_DISK_BYTES;
-        if self.files.has(DAMAGED) || self.files.has(DISPUTED) && !self.files.has(COPIED) {
+        if self.files.must_keep_database() {
+            let kept = self.files.root().join(format!("{DISPUTED_COPY}{}", now_ms()));
+            fs::rename(self.files.database(), &kept)?;
+            File::open(self.files.root())?.sync_all()?;
+            tracing::warn!("kept the disputed database as {}", kept.display());
+        } else if self.files.has(DAMAGED) {
             let kept = self.files.root().join(REPLACED);
             if self.free_bytes().is_ok_and(has_room)
                 && fs::rename(self.files.database(), &kept).is_ok()
@@ -339,12 +353,15 @@ impl DataDir {
             return self.wipe();
         }
         self.reread();
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        let aside = self.files.root().join(format!("etcd.set-aside-{now}"));
+        let aside = self.files.root().join(format!("etcd.set-aside-{}", now_ms()));
         fs::rename(self.files.etcd(), &aside)?;
         tracing::warn!("kept unusable data as {}; delete it if it is not needed", aside.display());
         Ok(())
     }
+}
+
+fn now_ms() -> u128 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
 }
 
 pub(super) fn stamp(path: &Path) -> io::Result<Stamp> {
@@ -393,6 +410,24 @@ mod tests {
             let root = tempfile::tempdir().unwrap();
             assert_eq!(with_log(root.path(), "a", name, &log).await.inspect(), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn no_disputed_database_is_deleted_or_overwritten_by_the_next() {
+        let root = tempfile::tempdir().unwrap();
+        let mut data = DataDir::open(root.path(), "a").await.unwrap();
+        for contents in ["first", "second"] {
+            fs::create_dir_all(data.files.snapshots()).unwrap();
+            fs::write(data.files.database(), contents).unwrap();
+            data.files.note_dispute().unwrap();
+            data.wipe().unwrap();
+            sleep(Duration::from_millis(2)).await;
+        }
+        let kept = fs::read_dir(root.path()).unwrap().flatten().map(|it| it.path());
+        let mut kept =
+            Vec::from_iter(kept.flat_map(fs::read_to_string).filter(|it| !it.is_empty()));
+        kept.sort();
+        assert_eq!(kept, ["first", "second"]);
     }
 
     #[tokio::test]

@@ -83,6 +83,9 @@ pub(super) struct Report {
     pub keeps_exiting: bool,
     #[serde(default)]
     pub went_on: WentOn,
+    /// Its start was forced, and it has yet to end the epoch. It takes no client until then.
+    #[serde(default)]
+    pub is_forced: bool,
 }
 
 /// For each member that was given up and is not back yet, where the most advanced of the other logs ended then.
@@ -92,7 +95,7 @@ impl Report {
     /// One with nothing else to note.
     pub fn new(disk: Disk, stage: Stage) -> Self {
         let (is_on_probation, is_promoting, has_few_voters, keeps_exiting) = Default::default();
-        let (token, went_on) = Default::default();
+        let (token, went_on, is_forced) = Default::default();
         Self {
             disk,
             stage,
@@ -102,6 +105,7 @@ impl Report {
             token,
             keeps_exiting,
             went_on,
+            is_forced,
         }
     }
 

@@ -5,6 +5,8 @@
 //! and logs that have stopped growing, the one among them with the longest log stands for election.
 //! If it loses, because another log had grown meanwhile, that member stands at once.
 //!
+//! A leader whose link drops large packets answers pings and sends heartbeats, but takes no write. So it also gets large ones.
+//!
 //! Whatever goes wrong here costs an election or two, and Raft's timer still runs behind it. No write is lost in
 //! one, since a client sends it again and its guard holds only once.
 
@@ -15,10 +17,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use meshgate_model::Patience;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -27,12 +30,14 @@ use super::decision::{Disk, Position, majority};
 use super::handover;
 use super::peers::Ask;
 use super::state::Supervisor;
-use crate::etcd::membership::{ListMembers, Ping, Status};
+use crate::etcd::membership::{Echo, ListMembers, Ping, Status};
 use crate::etcd::{Connection, time_out_now};
 use crate::timing::timeout_awake;
 
 /// Between two looks at the log. It is also time for a follower to log what a dead leader had already sent it.
 const CANVASS_PAUSE: Duration = Duration::from_millis(4);
+/// So many large pings in a row must be lost.
+const LOST_ECHOES: u32 = 2;
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(3);
 
 /// The times here are those at the default election timeout, and grow with it.
@@ -58,6 +63,18 @@ impl Config {
 pub(super) struct Leaderless {
     term: u64,
     log_end: Position,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Suspicion {
+    is_silent: bool,
+    drops_large_packets: bool,
+}
+
+impl Suspicion {
+    fn is_any(&self) -> bool {
+        self.is_silent || self.drops_large_packets
+    }
 }
 
 pub(super) async fn watch_leader(supervisor: &Supervisor) -> Infallible {
@@ -88,10 +105,12 @@ async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Res
     let urls = &known.iter().find(|it| it.id == status.leader).context("no such member")?.peer_urls;
     let leader = config.args.members.iter().position(|it| urls.contains(&it.peer_url()));
     let leader = leader.context("the leader is not in --members")?;
-    let (suspect, is_suspected) = watch::channel(false);
+    let (suspect, is_suspected) = watch::channel(Suspicion::default());
+    let address = config.args.members[leader].address;
     tokio::select! {
         never = handover::relieve(supervisor, status, leader) => Ok(never),
-        never = ping(supervisor, config.args.members[leader].address, &suspect) => Ok(never),
+        never = ping(supervisor, address, &suspect) => Ok(never),
+        never = ping_large(supervisor, address, &suspect) => Ok(never),
         failed = campaign(supervisor, status, &own, leader, is_suspected) => failed,
     }
 }
@@ -100,7 +119,7 @@ async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Res
 async fn ping(
     supervisor: &Supervisor,
     leader: SocketAddr,
-    suspect: &watch::Sender<bool>,
+    suspect: &watch::Sender<Suspicion>,
 ) -> Infallible {
     let (config, began) = (&supervisor.config, Instant::now());
     let bounds = (config.least_patience(), config.most_patience());
@@ -133,15 +152,49 @@ async fn ping(
         });
         let in_time = timeout_awake(patience.at(began.elapsed()), &mut answer).await;
         if !matches!(in_time, Some(Some(_))) {
-            suspect.send_replace(true);
+            suspect.send_modify(|it| it.is_silent = true);
         }
         connection = match if let Some(answered) = in_time { answered } else { answer.await } {
             Some(connection) => connection,
             None => reconnect().await,
         };
-        suspect.send_if_modified(std::mem::take);
+        suspect.send_if_modified(|it| std::mem::take(&mut it.is_silent));
         // A late timer of its own shows a noisy machine as well as a late answer does.
         patience.note(due.elapsed(), began.elapsed());
+    }
+}
+
+/// Suspects the leader while it takes connections, but large packets get no answer. A handshake may have some too.
+async fn ping_large(
+    supervisor: &Supervisor,
+    leader: SocketAddr,
+    suspect: &watch::Sender<Suspicion>,
+) -> Infallible {
+    let (config, patience) = (&supervisor.config, 2 * supervisor.config.election_timeout());
+    let (tls, mut open, mut lost) = (Some(config.credentials.client_config()), None, 0);
+    loop {
+        sleep(config.election_timeout()).await;
+        let mut is_reached = false;
+        let exchange = async {
+            let connection: Connection = match open.take() {
+                Some(connection) => connection,
+                None => {
+                    let stream = TcpStream::connect(leader).await.ok()?;
+                    is_reached = true;
+                    Connection::open_over(stream, &leader.to_string(), &tls).await.ok()?
+                }
+            };
+            is_reached = true;
+            // A refusal is an answer too.
+            _ = connection.call(Echo::LARGE).await;
+            Some(connection).filter(|it| it.closed().now_or_never().is_none())
+        };
+        let answer = timeout_awake(patience, exchange).await;
+        lost = if answer.is_none() && is_reached { lost + 1 } else { 0 };
+        open = answer.flatten();
+        let drops = lost >= LOST_ECHOES;
+        suspect
+            .send_if_modified(|it| std::mem::replace(&mut it.drops_large_packets, drops) != drops);
     }
 }
 
@@ -151,7 +204,7 @@ async fn campaign(
     status: &Status,
     own: &Connection,
     leader: usize,
-    mut is_suspected: watch::Receiver<bool>,
+    mut is_suspected: watch::Receiver<Suspicion>,
 ) -> anyhow::Result<Infallible> {
     let (config, term) = (&supervisor.config, status.term);
     let read_log = || match supervisor.report().disk {
@@ -160,7 +213,7 @@ async fn campaign(
     };
     let mut may_stand_at = Instant::now();
     loop {
-        is_suspected.wait_for(|&it| it).await?;
+        is_suspected.wait_for(Suspicion::is_any).await?;
         own.call(Ping {}).await?;
         let (mut log_end, mut is_still_at) = (read_log()?.last, Instant::now());
         // Another member may stand just as the leader answers again.
@@ -172,7 +225,8 @@ async fn campaign(
                 is_still_at = now + config.least_patience();
             }
             let is_election_open = log.term > term;
-            let is_in_doubt = log_end.term <= term && (is_election_open || *is_suspected.borrow());
+            let is_in_doubt =
+                log_end.term <= term && (is_election_open || is_suspected.borrow().is_any());
             if is_in_doubt {
                 looks_until = now + config.heartbeat_interval();
             }

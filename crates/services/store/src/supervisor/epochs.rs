@@ -1,7 +1,7 @@
 //! A forced start may lose saved writes, so it ends the store's epoch. `backup/tending.rs` does the work.
 //!
 //! Only a running etcd can close the store. So the member stays on [probation](super::check) until that is
-//! done, and none of its clients is served in the old epoch.
+//! done, and so does every member that votes with it. Nobody is then served in the old epoch.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, File};
@@ -15,9 +15,10 @@ use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::decision::{Report, Stage};
 use super::peers::{Ask, Link};
 use super::process::Launch;
-use super::state::{ForcedFleet, Supervisor};
+use super::state::{ForcedFleet, Outcome, Supervisor};
 use super::wal::Wal;
 use crate::backup::prefixes::Prefixes;
 use crate::backup::tending::Tender;
@@ -46,6 +47,35 @@ pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result
     file.as_file().sync_all()?;
     file.persist(dir.join(name))?;
     File::open(dir)?.sync_all()
+}
+
+/// Has the members that run obey this one's order too. They would serve their clients as soon as it gave them a majority.
+pub(super) async fn enlist_running(supervisor: &Supervisor, reports: &[Option<Report>]) -> Outcome {
+    let (config, Some(fleet)) = (&supervisor.config, supervisor.forced_fleet.lock().clone()) else {
+        return Ok(());
+    };
+    let would_serve = |it: Report| {
+        matches!(it.stage, Stage::Started | Stage::Led)
+            && it.disk.log_end().is_some()
+            && !it.is_forced
+            && !it.is_failing()
+    };
+    let ask = Ask::JoinForcedStart(fleet);
+    for (member, report) in config.args.members.iter().zip(reports) {
+        if member != config.own() && report.is_some_and(would_serve) {
+            let answer =
+                Link::patient(member.address, &config.credentials).ask::<Outcome>(&ask).await;
+            answer
+                .unwrap_or(Err("it does not say; if it runs an earlier release, upgrade it".into()))
+                .map_err(|why| {
+                    format!(
+                        "waiting for {} to take no clients until the epoch has ended: {why}",
+                        member.name
+                    )
+                })?;
+        }
+    }
+    Ok(())
 }
 
 /// The file of a forced start that has yet to close the store.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{access, state::Supervisor};
+use super::{access, peers::gather, state::Supervisor};
 use crate::etcd::kv::{Compact, Op, Txn};
 use crate::etcd::membership::{Alarm, Defragment, GetStatus, Status};
 use crate::etcd::{CallError, Connection};
@@ -22,6 +22,8 @@ const COMPACT_AFTER_REVISIONS: u64 = 100_000;
 const COMPACT_AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// The least time between two tries to make room.
 const SQUEEZE_INTERVAL: Duration = Duration::from_secs(10);
+/// Another member's rewrite goes on after this, and is only not waited for.
+const REWRITE_PATIENCE: Duration = Duration::from_secs(10);
 /// etcd counts freed pages as used until later writes, so a store that reads as half full gets one this often.
 const NUDGE_INTERVAL: Duration = Duration::from_secs(2);
 const NUDGE: Bytes = Bytes::from_static(b"/meshgate-supervisors/nudge");
@@ -158,11 +160,31 @@ impl Maintenance<'_> {
             }
             return Ok(());
         }
+        self.rewrite_for_silent_supervisors().await;
         // Others' alarms too, as their owners may be gone. One that is still full raises it again.
         for alarm in own.call(Alarm::list_no_space()).await?.raised {
             own.call(Alarm::clear_no_space(alarm.member_id)).await?;
         }
         tracing::info!("there is room again");
         Ok(())
+    }
+
+    /// A member whose file stays too large would raise the alarm again.
+    async fn rewrite_for_silent_supervisors(&self) {
+        let rewrite = async |member| {
+            let etcd = self.supervisor.connect_other(member).await?;
+            let status = timeout(INTERVAL, etcd.call(GetStatus {})).await??;
+            if status.size_bytes > status.quota_bytes / 10 * 9 {
+                timeout(REWRITE_PATIENCE, etcd.call(Defragment {})).await??;
+            }
+            anyhow::Ok(())
+        };
+        for (member, report) in gather(self.supervisor).await.into_iter().enumerate() {
+            if report.is_none()
+                && let Err(error) = rewrite(member).await
+            {
+                tracing::debug!("cannot rewrite another member's database: {error:#}");
+            }
+        }
     }
 }

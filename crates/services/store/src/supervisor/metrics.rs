@@ -20,6 +20,7 @@ pub(super) struct Metrics {
     pub absentees: Gauge,
     pub lacks_writes: Gauge,
     pub given_up_copies: Gauge,
+    pub disputed_copies: Gauge,
     pub starts: Counter,
     pub rejoins: Counter,
     pub early_elections: Counter,
@@ -50,6 +51,11 @@ impl Metrics {
                 "given_up_copies",
                 "Copies in --dir of writes that the store went on without",
                 &self.given_up_copies,
+            ),
+            (
+                "disputed_copies",
+                "Databases in --dir that were replaced in a dispute",
+                &self.disputed_copies,
             ),
         ] {
             registry.register(name, help, gauge.clone());

@@ -13,6 +13,7 @@ mod advice;
 mod arbiter;
 mod check;
 mod config;
+mod copies;
 mod data;
 mod decision;
 mod election;
@@ -93,7 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut runner = EtcdRunner::open(Config::new(args)?).await?;
     let supervisor = runner.supervisor.clone();
     let result = tokio::select! {
-        never = returning::count_copies(&supervisor) => match never {},
+        never = copies::count(&supervisor) => match never {},
         Err(error) = runner.supervise() => Err(error),
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
@@ -219,7 +220,7 @@ impl EtcdRunner {
         orders.answer(launch);
         let pid = process::pid(etcd);
         let mut forced = supervisor.forced.subscribe();
-        let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
+        let order = async { drop(forced.wait_for(Option::is_some).await) };
         let gate = async {
             let Some(gate) = &mut self.gate else { return std::future::pending().await };
             gate.keep(|| supervisor.worked_at.lock().is_some()).await
@@ -235,7 +236,7 @@ impl EtcdRunner {
                 etcd.start_kill()?;
                 if error.is::<WentBack>() { End::Unproved } else { End::Restart }
             }
-            () = alone => End::Restart,
+            () = order => End::Restart,
             () = supervisor.stand_back.notified() => End::StandBack,
             end = check::check(supervisor, pid) => end,
             end = standing::watch(supervisor) => end,

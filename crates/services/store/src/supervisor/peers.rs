@@ -47,6 +47,8 @@ pub(super) enum Ask {
     Report,
     /// Answered by an `Outcome`, once the order has been obeyed or dropped.
     ForceStart(ForceStart, ForcedFleet),
+    /// From a member that was forced, to one that runs. Answered by an `Outcome`, once that takes no more clients.
+    JoinForcedStart(ForcedFleet),
     /// Answered by an `Option<Leaderless>`.
     Leaderless,
     /// Stop etcd for a moment if it has no leader. Answered by whether it will.
@@ -104,7 +106,11 @@ async fn converse(
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
         let is_slow = matches!(
             ask,
-            Ask::ForceStart(..) | Ask::GiveUp(_) | Ask::SearchLog { .. } | Ask::IsLogWhole
+            Ask::ForceStart(..)
+                | Ask::JoinForcedStart(_)
+                | Ask::GiveUp(_)
+                | Ask::SearchLog { .. }
+                | Ask::IsLogWhole
         );
         let patience = if is_slow { LONG_TIMEOUT } else { ASKER_TIMEOUT };
         timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
@@ -131,6 +137,9 @@ async fn answer(
         }
         Ask::ForceStart(force_start, fleet) => {
             send(stream, &supervisor.force_start(*force_start, fleet).await).await
+        }
+        Ask::JoinForcedStart(fleet) => {
+            send(stream, &supervisor.join_forced_start(fleet).await).await
         }
         Ask::StandBack => {
             let is_leaderless = *supervisor.stage.lock() == Stage::Started;

@@ -169,7 +169,9 @@ pub(super) fn count_voters(members: &[Member]) -> usize {
 /// A member that could not finish must not begin: it would cost the store a vote, and hold the turn.
 pub(super) async fn check_room(supervisor: &Supervisor, majority: &Majority) -> anyhow::Result<()> {
     let needed = call(&majority.connection, GetStatus {}).await?.used_bytes + SEGMENT_BYTES;
-    let room = supervisor.data.lock().free_bytes()? + supervisor.files.used_bytes();
+    let files = &supervisor.files;
+    let kept = if files.must_keep_database() { files.database_bytes() } else { 0 };
+    let room = (supervisor.data.lock().free_bytes()? + files.used_bytes()).saturating_sub(kept);
     ensure!(room > needed, "--dir needs room for {} MiB; free some", needed.div_ceil(1 << 20));
     Ok(())
 }

@@ -2,23 +2,20 @@
 //!
 //! Nothing on its disk shows whether their callers were answered. If no other disk was old, they were not.
 
-use std::convert::Infallible;
+use std::fs;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::Context;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use super::data::GIVEN_UP_COPY;
 use super::decision::{Report, was_left_behind};
 use super::peers::{Ask, Link};
 use super::reach::duplicate;
 use super::state::Supervisor;
 
-/// Begins the name of each copy in `--dir`.
-const KEPT: &str = "given-up-";
-const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a member that could start at once waits for the others' reports.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -43,7 +40,7 @@ pub(super) async fn keep_writes(
     if !was_left_behind(supervisor.config.me, last, reports) {
         return Ok(false);
     }
-    let kept = supervisor.files.root().join(format!("{KEPT}{}-{}", last.term, last.index));
+    let kept = supervisor.files.root().join(format!("{GIVEN_UP_COPY}{}-{}", last.term, last.index));
     if !kept.exists() {
         let why = "this member was given up, and must keep writes that the others lack";
         let (copy, to) = (duplicate(supervisor).await.context(why)?, kept.clone());
@@ -61,19 +58,4 @@ pub(super) async fn keep_writes(
         );
     }
     Ok(true)
-}
-
-/// The alert lasts until an operator has removed the copies.
-pub(super) async fn count_copies(supervisor: &Supervisor) -> Infallible {
-    loop {
-        let files = supervisor.files.clone();
-        let count = move || {
-            let names = fs::read_dir(files.root())?.flatten().map(|it| it.file_name());
-            io::Result::Ok(names.filter(|it| it.to_string_lossy().starts_with(KEPT)).count())
-        };
-        if let Ok(Ok(count)) = spawn_blocking(count).await {
-            supervisor.metrics.given_up_copies.set(count as i64);
-        }
-        sleep(LOOK_INTERVAL).await;
-    }
 }

@@ -17,6 +17,7 @@ use super::config::{Config, Member};
 use super::data::{DataDir, Files};
 use super::decision::{Disk, Report, Stage, are_few};
 use super::election::Leaderless;
+use super::epochs::pending_start;
 use super::give_up::GivenUp;
 use super::metrics::Metrics;
 use super::peers::{Link, gather};
@@ -191,6 +192,7 @@ impl Supervisor {
             token,
             keeps_exiting,
             went_on,
+            is_forced: pending_start(self).is_some(),
         }
     }
 
@@ -233,17 +235,32 @@ impl Supervisor {
             (_, Disk::Voter(_), _) => {
                 tracing::warn!(?force_start, "an operator forced this member to start");
                 *self.forced_fleet.lock() = Some(ForcedFleet { given_at, ..fleet.clone() });
-                self.add_order(force_start).await.unwrap_or(Err("its supervisor is ending".into()))
+                self.obey(force_start).await
             }
             _ => Err("it has no usable log; name a member that has one".into()),
         }
     }
 
-    fn add_order(&self, order: ForceStart) -> oneshot::Receiver<Outcome> {
-        let (mut orders, (operator, outcome)) = (self.orders.lock(), oneshot::channel());
-        orders.0.push((order, operator));
-        self.forced.send_replace(Some(order));
-        outcome
+    /// Restarts etcd under the order that another member was given.
+    pub async fn join_forced_start(&self, fleet: &ForcedFleet) -> Outcome {
+        if *self.stage.lock() == Stage::Waiting {
+            return Err("it has stopped".into());
+        }
+        tracing::warn!(
+            "an operator forced another member to start, so this one ends the epoch too"
+        );
+        *self.forced_fleet.lock() = Some(fleet.clone());
+        self.obey(ForceStart::Current).await
+    }
+
+    async fn obey(&self, order: ForceStart) -> Outcome {
+        let (operator, outcome) = oneshot::channel();
+        {
+            let mut orders = self.orders.lock();
+            orders.0.push((order, operator));
+            self.forced.send_replace(Some(order));
+        }
+        outcome.await.unwrap_or(Err("its supervisor is ending".into()))
     }
 
     pub fn take_orders(&self) -> Orders {
