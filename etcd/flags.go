@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"flag"
+	"os"
+	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/logutil"
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
@@ -10,6 +12,7 @@ import (
 	"go.etcd.io/etcd/pkg/v3/flags"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 )
 
 // Reads the flags and the ETCD_ variables as etcdmain's configFromCmdLine does, which is private.
@@ -47,7 +50,17 @@ func parse(args []string) (*embed.Config, error) {
 	if len(cfg.ListenPeerUrls) != 1 || len(cfg.ListenClientUrls) != 1 || !cfg.PeerTLSInfo.SkipClientSANVerify {
 		return nil, errors.New("these are not a supervisor's flags; unset MESHGATE_SUPERVISED")
 	}
+	if slices.Contains(cfg.LogOutputs, embed.JournalLogOutput) {
+		copyErrorsToStandardError(cfg)
+	}
 	return cfg, nil
+}
+
+// The supervisor learns from there that the disk is full, and etcd refuses any other output beside the journal.
+func copyErrorsToStandardError(cfg *embed.Config) {
+	copies := zapcore.NewCore(zapcore.NewJSONEncoder(logutil.DefaultZapLoggerConfig.EncoderConfig), zapcore.Lock(os.Stderr), zap.ErrorLevel)
+	both := zap.WrapCore(func(journal zapcore.Core) zapcore.Core { return zapcore.NewTee(journal, copies) })
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(cfg.GetLogger().WithOptions(both))
 }
 
 // etcd does this to its own copy of the settings, as it opens a port. It does not start if one is wrong.

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """A store member's file system fills up, as in CD7, and etcd logs to a file by ETCD_LOG_OUTPUTS.
 
-In the control it logs to standard error.
+With `journal` it logs to a stand-in for journald. In the control it logs to standard error.
 """
 
 import os
 import pathlib
+import sys
 import time
 
-from rig import tools  # noqa: F401
+from rig import journal, tools
 
 from cloud import Cloud
 from linux import sh, spawn
@@ -24,7 +25,10 @@ def with_a_small_disk(cloud):
 
 def case():
     Cloud._wire = with_a_small_disk
-    os.environ["ETCD_LOG_OUTPUTS"] = "stderr" if tools.CONTROL else "/run/etcd.log"
+    if "journal" in sys.argv:
+        journal.listen()
+    outputs = "systemd/journal" if "journal" in sys.argv else "/run/etcd.log"
+    os.environ["ETCD_LOG_OUTPUTS"] = "stderr" if tools.CONTROL else outputs
     lab = tools.Lab(hosts=1, stores=3)
     cloud, disk = lab.cloud, lab.cloud.nodes["s0"].disk
 

@@ -3,24 +3,14 @@
 
 import os
 import pathlib
-import socket
 import time
 
+from rig import journal
 from rig.tools import CONTROL, Lab, main, wait_for
-
-from linux import spawn  # isort: skip
-
-
-def journald():
-    os.makedirs("/run/systemd/journal")
-    sock = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-    sock.bind("/run/systemd/journal/socket")
-    while True:
-        sock.recv(1 << 16)
 
 
 def case():
-    spawn(journald)
+    journal.listen()
     cloud = Lab(hosts=1, stores=3).cloud
     os.environ["ETCD_LOG_OUTPUTS"] = "stderr" if CONTROL else "systemd/journal"
     cloud.kill("s0").end()

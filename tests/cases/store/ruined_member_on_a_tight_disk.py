@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """A store member's database is ruined, so that its etcd keeps exiting, while its file system has 100 MiB free.
 
-It should be replaced. In the control it has 200 MiB free.
+It should be replaced. In the control it has 200 MiB free. With `journal` it logs to a stand-in for journald.
 """
 
+import os
 import shutil
+import sys
 import time
 
-from rig import tools
+from rig import journal, tools
 
 from cloud import Cloud
 from linux import sh, wait_for
@@ -24,6 +26,9 @@ def case():
     Cloud._wire = with_a_small_disk
     cloud = tools.Lab(hosts=1, stores=3).cloud
     disk = cloud.nodes["s0"].disk
+    if "journal" in sys.argv:
+        journal.listen()
+        os.environ["ETCD_LOG_OUTPUTS"] = "systemd/journal"
     stopped = cloud.kill("s0")
     time.sleep(2)
     sh(f"dd if=/dev/urandom of=$(find {disk} -name db) bs=16k count=1 conv=notrunc")

@@ -237,7 +237,7 @@ async fn a_command_whose_reader_has_left_ends_with_its_own_verdict() {
     }
 }
 
-/// Any member that finds its own quota exceeded stops the writes of all.
+/// It may come to lead, and would then stop the writes of all.
 #[tokio::test]
 async fn a_restore_waits_for_room_at_a_follower_too() {
     let mut members = Members::new(3);

@@ -119,6 +119,13 @@ impl Fanout {
         if self.is_retired(subscriber) {
             return self.refuse(stream, RETIRED);
         }
+        if self.is_of_another_cloud(subscriber) {
+            // Until then this relay may only be behind.
+            if subscriber.is_confirmed_since_hello(self.fresh_at) {
+                self.refuse(stream, meshgate_wire::stream::OF_ANOTHER_CLOUD);
+            }
+            return;
+        }
         self.note_if_ahead(stream, now);
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
         if self.catalog.has_erased(&subscriber.name, subscriber.floor) {

@@ -52,6 +52,16 @@ impl Fanout {
             || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
     }
 
+    /// Whether an agent has brought its config from a cloud with another founding and another secret. That shows
+    /// no loss here. One from an earlier epoch follows this store as after any restore.
+    pub(super) fn is_of_another_cloud(&self, subscriber: &Subscriber) -> bool {
+        let marks = [subscriber.mark, self.catalog.mark];
+        subscriber.has_new_authority
+            && !marks.contains(&0)
+            && marks[0] != marks[1]
+            && subscriber.floor.epoch() >= self.catalog.revision.epoch()
+    }
+
     /// Whether it holds a tenant that this relay has yet to hear of. Only a restore takes one out of the store.
     pub(super) fn holds_unknown_tenant(&self, subscriber: &Subscriber) -> bool {
         let Catalog { tenants, revision, .. } = &self.catalog;

@@ -39,6 +39,8 @@ pub struct Follower {
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
     mark: u64,
+    /// The authority that the fleet's keyring names, and the one that the agent trusts now. Zero if unknown.
+    authorities: [u64; 2],
     /// Each tenant's last version that may have taken a permission away.
     revoked: BTreeMap<TenantId, Version>,
     /// See [`Floors`](super::Floors).
@@ -129,6 +131,16 @@ impl Follower {
         &self.held
     }
 
+    /// The fingerprint of the authority that has issued the agent's certificate.
+    pub fn trust(&mut self, authority: u64) {
+        self.authorities[1] = authority;
+    }
+
+    /// See [`Resume::has_new_authority`].
+    pub fn has_new_authority(&self) -> bool {
+        !self.authorities.contains(&0) && self.authorities[0] != self.authorities[1]
+    }
+
     /// About how many objects it holds. That takes a while to count.
     pub fn count_objects(&self) -> usize {
         self.objects.rough_count()
@@ -172,6 +184,7 @@ impl Follower {
             receipts,
             takes_parts: true,
             raft_term: self.raft_term(),
+            has_new_authority: self.has_new_authority(),
             waits_after_boot: true,
             outdated: self.outdated.iter().copied().collect(),
         };
@@ -254,7 +267,7 @@ impl Follower {
         self.receipts.remove(&tenant);
         self.receipts.extend(keyring.receipt.map(|receipt| (tenant, receipt)));
         if tenant == TenantId::FLEET {
-            self.mark = keyring.mark;
+            (self.mark, self.authorities[0]) = (keyring.mark, keyring.exposure.authority);
         }
     }
 }

@@ -30,6 +30,21 @@ fn an_agent_of_another_life_of_the_store_is_refused_and_named_although_its_numbe
 }
 
 #[test]
+fn an_agent_with_a_new_certificate_is_served_after_a_new_secret_and_no_witness_of_another_cloud() {
+    for (mark, is_refused) in [(1, false), (2, true)] {
+        let rig = &mut Rig::new(2);
+        let named = |authority| Exposure { authority, ..Exposure::default() };
+        put_keyring(rig, Keyring { mark: 1, exposure: named(7), ..Keyring::default() });
+        rig.disconnect(2);
+        put_keyring(rig, Keyring { mark, exposure: named(8), ..Keyring::default() });
+        rig.agents.get_mut(&2).unwrap().follower.trust(8);
+        rig.connect(2);
+        rig.pass(400);
+        assert_eq!((rig.agents[&2].refused, ahead(rig)), (is_refused, Vec::new()));
+    }
+}
+
+#[test]
 fn an_agent_that_was_found_ahead_is_not_served_once_new_writes_have_used_its_numbers_again() {
     let rig = &mut Rig::new(2);
     let before = (rig.store.clone(), rig.versions.clone(), rig.revision);

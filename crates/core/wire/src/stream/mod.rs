@@ -13,7 +13,9 @@ mod update;
 
 use meshgate_schema::Message;
 
-pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warnings};
+pub use agent::{
+    Batch, FromAgent, OF_ANOTHER_CLOUD, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warnings,
+};
 pub use control::{FromApi, HostLag, MAX_AGENTS_AHEAD, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES, ProxyReport, Starts};
 pub use id_set::IdSet;

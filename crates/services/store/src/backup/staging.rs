@@ -210,8 +210,8 @@ async fn switch(
     Ok(false)
 }
 
-/// The old epoch stays until the new one is whole, so both must fit. Any member that finds its own quota
-/// exceeded stops the writes of all.
+/// The old epoch stays until the new one is whole, so both must fit. Any member may come to lead, and then
+/// stops the writes of all if its own quota is exceeded.
 async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
     let deadline = Instant::now() + ROOM_TIMEOUT;
     let (mut has_asked, mut quotas) = (false, claim.client.router.quotas());

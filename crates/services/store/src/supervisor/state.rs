@@ -154,7 +154,7 @@ impl Supervisor {
         self.least_quota.load(Ordering::Relaxed).max(self.raised_quota.get().copied().unwrap_or(0))
     }
 
-    /// Before etcd starts. It may have missed a new epoch, and would stop the writes of all as it catches up.
+    /// Before etcd starts. It may have missed a new epoch, and would stop the writes of all once it leads.
     pub async fn make_room_for_others_database(&self) {
         let others = (0..self.links.len()).filter(|&it| it != self.config.me);
         let ask = async |it| anyhow::Ok(self.connect_other(it).await?.call(GetStatus {}).await?);
