@@ -53,6 +53,6 @@ pub use settings::Settings;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
     ANSWER_TIME, Answer, Chore, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,
-    Overloaded, Position, Scheduler, Scope, Share, Step, Work, Write, WriteQueue, check_fleet,
-    refused_chores, rehearse_import, set_fleet,
+    MAX_TERMS, Overloaded, Position, Scheduler, Scope, Share, Step, Work, Write, WriteQueue,
+    check_fleet, refused_chores, rehearse_import, set_fleet,
 };

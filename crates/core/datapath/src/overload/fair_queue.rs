@@ -24,6 +24,10 @@ const UNKNOWN_COST: u32 = 8;
 /// And for so many times its room, because it is soon too late to serve.
 const UNKNOWN_ROOM: usize = 16;
 
+/// [Questions](Place::of_question) count for so many times their cost. So they get a ninth of the time at most while
+/// any tenant's packets wait, and all of it otherwise.
+const QUESTION_COST: u32 = 8;
+
 /// A packet that seems to have cost more than this, and than that for each packet that it has caused,
 /// was interrupted. That is not its tenant's fault.
 const MAX_COST: Duration = Duration::from_millis(1);
@@ -106,7 +110,10 @@ impl<T> FairQueue<T> {
     /// Charges for work on packets after they were served.
     pub fn charge(&mut self, Place { owner, way, lane }: Place, cost: Duration) {
         if !self.is_empty() {
-            let (ports, cost) = (self.tenants.charge(owner.tenant, cost), weighted(cost, lane));
+            let (ports, cost) = (
+                self.tenants.charge(owner.tenant, cost * weight_of(owner.tenant)),
+                weighted(cost, lane),
+            );
             ports.charge(owner.id, cost).charge(way, cost);
         }
     }
@@ -114,7 +121,7 @@ impl<T> FairQueue<T> {
     /// Gives `serve` the packet whose turn it is, and charges its owner the time that `serve` returns.
     /// Returns `false` if nothing waits.
     pub fn serve_one(&mut self, serve: impl FnOnce(Queued<T>) -> Duration) -> bool {
-        let served = self.tenants.serve(|_, ports| {
+        let served = self.tenants.serve(|tenant, ports| {
             let mut cost = Duration::ZERO;
             let serve_lane = |lane, packets: &mut VecDeque<_>| {
                 let (packet, bytes) = packets.pop_front()?;
@@ -122,7 +129,7 @@ impl<T> FairQueue<T> {
                 Some(Served { bytes, cost: weighted(cost, lane) })
             };
             let served = ports.serve(|_, ways| ways.serve(|_, lanes| lanes.serve(serve_lane)))?;
-            Some(Served { cost, ..served })
+            Some(Served { cost: cost * weight_of(tenant), ..served })
         });
         self.shrink(served.map_or(0, |served| served.bytes));
         served.is_some()
@@ -154,6 +161,10 @@ impl<T> FairQueue<T> {
             self.tenants.order.clear();
         }
     }
+}
+
+fn weight_of(tenant: TenantId) -> u32 {
+    if tenant == Place::QUESTIONS.tenant { QUESTION_COST } else { 1 }
 }
 
 fn weighted(cost: Duration, lane: Lane) -> Duration {

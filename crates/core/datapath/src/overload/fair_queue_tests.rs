@@ -144,3 +144,21 @@ fn a_flood_on_many_open_flows_leaves_room_for_a_quiet_one_and_for_the_other_way(
         queue.push(answer, (), [0; 1_400]);
     }
 }
+
+#[test]
+fn the_questions_of_any_number_of_hosts_get_a_ninth_of_the_time_and_each_host_its_turn() {
+    let mut queue = FairQueue::default();
+    for host in (1..=100).chain([1; 5_000]) {
+        queue.push(Place::of_question(meshgate_model::HostId(host)), Some(host), [0; 80]);
+    }
+    (0..8_000).for_each(|_| queue.push(lane(Way::FromPort, Lane::Flow(0)), None, [0; 80]));
+    let mut askers = Vec::new();
+    for _ in 0..4_500 {
+        queue.serve_one(|it| {
+            askers.extend(it.context);
+            Duration::from_micros(10)
+        });
+    }
+    assert!((490..=510).contains(&askers.len()), "{}", askers.len());
+    assert!((2..=100).all(|it| askers.contains(&it)));
+}

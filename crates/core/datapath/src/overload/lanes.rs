@@ -12,7 +12,7 @@ use std::{
 };
 
 use foldhash::quality::FixedState;
-use meshgate_model::ObjectRef;
+use meshgate_model::{HostId, Id, ObjectRef, TenantId};
 use meshgate_wire::packet::{FlowKey, Ip, Transport, protocol, vlan};
 
 use crate::services::{dhcp, dhcpv6};
@@ -37,6 +37,22 @@ pub struct Place {
     pub way: Way,
     /// Which packets it waits behind.
     pub lane: Lane,
+}
+
+impl Place {
+    /// Stands for all hosts' questions about their ports' lost state, which wait as if they were one tenant's.
+    pub(super) const QUESTIONS: ObjectRef = ObjectRef { tenant: TenantId(u64::MAX), id: Id(0) };
+
+    /// That of such a question. A returning zone has one for each port, which would otherwise outweigh all traffic.
+    pub fn of_question(asker: HostId) -> Self {
+        let lane = Lane::Flow((hash(asker.0) % FLOW_LANES) as u16);
+        Self { owner: Self::QUESTIONS, way: Way::Messages, lane }
+    }
+
+    /// Whether it is that of a question.
+    pub fn is_questions(&self) -> bool {
+        self.owner == Self::QUESTIONS
+    }
 }
 
 /// These take equal turns within a port.

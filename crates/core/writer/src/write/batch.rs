@@ -280,6 +280,18 @@ impl<'a> Batch<'a> {
                 ranges::answer(edit, *host, ask);
                 Ok(Response::empty(204))
             }),
+            Work::Terms(tenant, asks) => draft.attempt(context, addresses, |edit| {
+                let mut bytes = 0;
+                for (host, ask) in asks.iter().take(super::MAX_TERMS) {
+                    debug_assert_eq!(ask.port.tenant, *tenant);
+                    ranges::answer(edit, *host, ask);
+                    bytes += edit.bytes_to_write(ask.port.id);
+                    if bytes >= FULL_BYTES {
+                        break;
+                    }
+                }
+                Ok(Response::empty(204))
+            }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {
                 ranges::reclaim(edit, UPKEEP_RECORDS / 2);
                 Ok(Response::empty(204))

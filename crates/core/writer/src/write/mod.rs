@@ -46,6 +46,9 @@ pub use scheduler::{Overloaded, Scheduler};
 /// A write is answered this long after it came, at the latest, if its write queue is ticked.
 pub const ANSWER_TIME: Duration = Duration::from_millis(4500);
 
+/// The most terms that one write grants.
+pub const MAX_TERMS: usize = 1_024;
+
 /// Something to change in one tenant.
 #[derive(Clone, Debug)]
 pub enum Work {
@@ -53,6 +56,8 @@ pub enum Work {
     Request(Request),
     /// A host's request about a port's NAT ranges.
     Ranges(HostId, RangeRequest),
+    /// Requests for terms, all about this tenant's ports. Any beyond [`MAX_TERMS`] or 1 MiB are left for their hosts to repeat.
+    Terms(TenantId, Vec<(HostId, RangeRequest)>),
     /// Frees the NAT ranges whose rest is over, and releases the addresses that this empties.
     Reclaim(TenantId),
     /// Binds the ports of retired hosts to the hosts that have those names now.
@@ -96,7 +101,8 @@ impl Work {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
             Self::EndMove(port, _) => port.tenant,
-            Self::Reclaim(tenant)
+            Self::Terms(tenant, _)
+            | Self::Reclaim(tenant)
             | Self::Rebind(tenant)
             | Self::Mend(tenant)
             | Self::KeepAddresses(tenant)

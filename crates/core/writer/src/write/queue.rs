@@ -373,6 +373,7 @@ impl<T> WriteQueue<T> {
             }
             // A host repeats its request, so it needs no more than what it has seen itself.
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
+                || matches!(&job.write.work, Work::Terms(_, all) if all.iter().all(|it| it.1.seen <= base))
                 || matches!(
                     job.write.work,
                     Work::Reclaim(_)

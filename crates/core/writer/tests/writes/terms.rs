@@ -137,3 +137,20 @@ fn a_full_store_grants_a_term() {
     rig.run(0, meshgate_writer::Write { work, key: None, limited: true });
     assert_eq!(port(&rig, &vm).term().nonce, 70);
 }
+
+#[test]
+fn hundreds_of_terms_share_one_transaction_and_no_port() {
+    let (mut rig, network, first) = vm_behind_a_router("198.18.0.0/24");
+    let vms = Vec::from_iter((0..200).map(|_| rig.vm(&network)).chain([first]));
+    let ask = |vm: &String| match term_request(&rig, vm, 7, 70) {
+        Work::Ranges(host, ask) => (host, ask),
+        _ => unreachable!(),
+    };
+    let asks = Vec::from_iter(vms.iter().map(ask));
+    let before = rig.store.revision;
+    rig.run(0, plain(Work::Terms(asks[0].1.port.tenant, asks)));
+    assert_eq!(rig.store.revision.0, before.0 + 1);
+    assert!(vms.iter().all(|vm| port(&rig, vm).term().nonce == 70 && sizes(&rig, vm)[0] > 0));
+    let all = Vec::from_iter(vms.iter().flat_map(|vm| ranges(&rig, vm)));
+    assert_eq!(std::collections::BTreeSet::from_iter(blocks(&all)).len(), blocks(&all).count());
+}

@@ -11,7 +11,7 @@ use meshgate_datapath::{
     overload::{Clue, FairQueue, Lane, Load, Place, Queued, Sorter, Way, chargeable},
 };
 use meshgate_model::TenantId;
-use meshgate_wire::tunnel::{Kind, Sealed, is_control};
+use meshgate_wire::tunnel::{HEADER_BYTES, Kind, Sealed, is_control};
 
 use super::{
     batch::Batch,
@@ -59,6 +59,9 @@ const SAMPLE_GAP: u8 = 7;
 /// lasts for so many turns is no stall's, and may overflow.
 const CROWDED_PACKETS: usize = 512;
 const CROWDED_TURNS: u32 = 8;
+
+/// By then a host has repeated its question.
+const MAX_QUESTION_WAIT: Duration = Duration::from_secs(1);
 
 /// How many buffers of bursts are kept. The allocator would give their pages back to the kernel each time.
 const SPARE_BUFFERS: usize = 32;
@@ -199,8 +202,8 @@ impl Dispatcher {
         self.count_read(packet.count(), access);
     }
 
-    /// A message about a tenant takes its turn with that tenant's packets, which may have caused it. Probes,
-    /// handshakes and the fleet's own messages wait for nothing.
+    /// A message about a tenant takes its turn with that tenant's packets, which may have caused it, unless it is a
+    /// [question](Place::of_question). Probes, handshakes and the fleet's own messages wait for nothing.
     pub fn take_control<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
         let header = Sealed::parse(packet.bytes).map(|it| *it.claimed());
         if header.is_ok_and(|it| it.kind == Kind::State && it.tenant != TenantId::FLEET) {
@@ -368,6 +371,12 @@ impl Scheduler {
     ) -> Option<Place> {
         packet.authenticate(datapath, turn).then_some(())?;
         let (owner, role) = (packet.owner(&datapath.role), &mut datapath.role);
+        if let Origin::Authenticated(proof) = packet.origin
+            && !R::HAS_VMS
+            && let Some(asker) = proof.asker(&packet.bytes[HEADER_BYTES..])
+        {
+            return Some(Place::of_question(asker)).filter(|&it| self.queue.has_room(it));
+        }
         let (way, clue) = role.sort(&packet.origin, owner, packet.bytes);
         let place = Place { owner, way, lane: self.sorter.lane(clue) };
         if matches!(clue, Clue::New(_))
@@ -456,6 +465,7 @@ impl Scheduler {
             is_overdue(waiting, role, soon).then(|| lost += waiting.1.count()).is_some()
         });
         match place.lane {
+            _ if place.is_questions() => {}
             Lane::New(_) => role.read_losses().overloaded += lost,
             Lane::Flow(_) | Lane::Strangers(_) => role.read_losses().overdue += lost,
         }
@@ -465,9 +475,11 @@ impl Scheduler {
     }
 }
 
-/// A message is taken however long it has waited.
+/// No message but a question is ever too late.
 #[inline]
 fn is_overdue((place, kept): &(Place, Kept), role: &impl Role, turn: Turn) -> bool {
-    place.way != Way::Messages
-        && role.is_overdue(kept.arrival(turn), matches!(place.lane, Lane::New(_)))
+    match place.way {
+        Way::Messages => place.is_questions() && kept.arrival(turn).waited > MAX_QUESTION_WAIT,
+        _ => role.is_overdue(kept.arrival(turn), matches!(place.lane, Lane::New(_))),
+    }
 }

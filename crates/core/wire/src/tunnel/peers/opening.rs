@@ -26,8 +26,8 @@ use crate::tunnel::{
     timestamps::MAX_ROUND_TRIP,
 };
 
-/// A peer whose packets seem late is challenged this often.
-const DOUBT_PAUSE: Duration = Duration::from_millis(100);
+/// A challenge is not repeated within this time, which is a long round trip. One answer lets in every packet that is held.
+const CHALLENGE_PAUSE: Duration = Duration::from_millis(100);
 
 type Packet<'a> = (&'a Header, u32);
 
@@ -141,32 +141,25 @@ impl Process {
         (to.life == self.life && age <= steps(MAX_ROUND_TRIP)).then(|| now.saturating_sub(age))
     }
 
-    /// The reply to a packet whose session is not open.
+    /// The reply to a packet whose session is not open, unless an answer is on its way. A packet that seems late gets
+    /// one too, since its sender's clock may have stood still.
     #[cold]
     pub(super) fn challenge(
         &mut self,
         slot: &mut Slot,
         (header, salt): Packet,
         now: Duration,
-    ) -> Handshake {
+    ) -> Option<Handshake> {
+        // An answer to an earlier process is of no use.
+        let asked_at = slot.from.asked_at.get();
+        if asked_at > self.start && !leads_by(steps(now), asked_at, CHALLENGE_PAUSE) {
+            return None;
+        }
         let mut said = self.handshake(slot, now);
         said.offer.set(token(salt, header.sequence));
         said.floor.set(slot.to.answer(session_id(header, salt)));
         Self::ask(slot, &mut said, steps(now));
-        said
-    }
-
-    /// A packet also seems late if its sender's clock has stood still. An answer shows that.
-    #[cold]
-    pub(super) fn doubt_clock(
-        &mut self,
-        slot: &mut Slot,
-        packet: Packet,
-        now: Duration,
-    ) -> Option<Handshake> {
-        let asked_at = slot.from.asked_at.get();
-        let is_due = asked_at == 0 || leads_by(steps(now), asked_at, DOUBT_PAUSE);
-        is_due.then(|| self.challenge(slot, packet, now))
+        Some(said)
     }
 
     fn answer(
