@@ -108,6 +108,12 @@ pub fn after(
             }
             new
         }
+        Ok(Plan { ct_state: CtState::New(flow), .. })
+            if local.may_have_lost_handshake(flow, host.now) =>
+        {
+            note_awaited(host, local, effects);
+            return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::Unconfirmed));
+        }
         Ok(plan) => &plan.ct_state,
         Err(Rejection { reason, follow_up: FollowUp::None }) => {
             if matches!((reason, source), (DropReason::NoFlow, Source::Peer(it)) if it.source == End::OUTSIDE)
@@ -250,6 +256,9 @@ fn hold(
         }
         _ => matches!(reason, DropReason::Unconfirmed | DropReason::NatExhausted),
     };
+    if needs_table && !matches!(source, Source::Peer(_)) {
+        note_awaited(host, local, effects);
+    }
     let may_pass = if !needs_table {
         let may_lack_flow = matches!(source, Source::Peer(_)) || reason == DropReason::NoFlow;
         may_lack_flow && local.expects_flows(host.now)
@@ -260,6 +269,13 @@ fn hold(
         local.is_recovering(host.now)
     };
     may_pass.then_some(Verdict::Defer(Wait::Table, local.id(), reason))
+}
+
+/// Puts the port's requests before those of idle ones.
+fn note_awaited(host: &HostView, local: &LocalPort, effects: &mut Vec<SideEffect>) {
+    if local.is_newly_awaited(host.now) {
+        effects.push(SideEffect::Port(local.index(), Event::Awaited));
+    }
 }
 
 /// Later frames may have overtaken one that was held, or that the old host has passed on. So such a

@@ -5,7 +5,7 @@ use meshgate_wire::{packet::protocol, tunnel::Stamp};
 
 use super::LocalPort;
 use crate::{
-    conntrack::{Coverage, Flow, NatTable, Ownership},
+    conntrack::{Coverage, Flow, NatKind, NatTable, Ownership},
     pipeline::Missing,
     time::{Millis, Time},
     timeouts::WHOLE_AFTER,
@@ -148,6 +148,18 @@ impl LocalPort {
         let is_lacking = self.config.as_ref().is_some_and(Port::is_public)
             && !self.table().is_some_and(lacks_nothing);
         is_lacking && now < self.machine.changed_at + HOLD_TIME || self.expects_flows(now)
+    }
+
+    /// Whether this new flow may be a handshake that was lost, and that a gateway is about to report.
+    #[inline]
+    pub fn may_have_lost_handshake(&self, flow: &Flow, now: Time) -> bool {
+        self.machine.handshakes.are_awaited(now)
+            && (flow.protocol(), flow.nat) == (protocol::TCP, Some(NatKind::Source))
+    }
+
+    /// Whether a packet that has to wait is worth an [`Event::Awaited`](super::Event::Awaited).
+    pub fn is_newly_awaited(&self, now: Time) -> bool {
+        self.machine.awaited_at.is_none_or(|at| now >= at + HOLD_TIME)
     }
 
     /// What a gateway is told with a datagram of this flow.

@@ -330,6 +330,44 @@ fn many_lost_tables_of_a_host_ask_a_gateway_one_after_another_and_all_get_their_
 }
 
 #[test]
+fn idle_ports_that_have_lost_their_tables_ask_about_no_handshake_and_share_their_messages() {
+    let mut world = World::new();
+    let vms = Vec::from_iter((5..65).map(|n| world.vm(0, &format!("10.0.0.{n}"))));
+    let streams = Vec::from_iter(vms.iter().map(|&vm| world.connect(vm, SERVER, UDP).unwrap()));
+    world.ignore_queries();
+    world.restart(0, Disk::Blank);
+    world.wait(2_000);
+    world.capture.clear();
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(1_200);
+    let scopes = |it: &Datagram| match Message::decode(&it.open().1)? {
+        Message::Query(it) => Some(vec![it.scope]),
+        Message::Queries { all } => Some(all.iter().map(|it| it.1.scope).collect()),
+        _ => None,
+    };
+    let messages = Vec::from_iter(world.capture.iter().filter_map(scopes));
+    assert_eq!(messages.concat(), [Scope::Datagrams; 2 * 60]);
+    assert!(messages.len() <= 2 * 7, "{}", messages.len());
+    assert!(streams.iter().all(|it| world.works(it)));
+}
+
+#[test]
+fn a_repeated_syn_keeps_its_public_port_although_the_store_answers_before_its_gateway() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let first = world.send(vm, &syn).unwrap();
+    world.ignore_queries();
+    world.restart(0, Disk::Blank);
+    world.inject(vm, &syn.bytes());
+    world.wait(200);
+    assert_eq!((world.count("terms_begun"), world.arrival()), (1, None));
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(500);
+    assert_eq!(world.arrival(), Some(first));
+}
+
+#[test]
 fn a_stream_that_has_been_quiet_since_its_first_answer_is_resumed_by_either_gateway() {
     for dead in [0, 1] {
         let mut world = World::new();

@@ -254,6 +254,19 @@ pub enum Message {
     #[schema(66)]
     LimitShare(LimitId, u32),
 
+    /// A [`Query`] for each of these ports of the header's tenant, up to [`MAX_QUERIES`].
+    #[schema(90)]
+    Queries {
+        #[schema(1)]
+        all: Vec<(Id, Query)>,
+    },
+    /// Those of their answers that list no flow. Each other is a `Report` of its own.
+    #[schema(91)]
+    Reports {
+        #[schema(1)]
+        all: Vec<(Id, Report)>,
+    },
+
     /// One that a newer release has added. It is ignored.
     #[schema(unknown)]
     Unknown,

@@ -37,6 +37,9 @@ pub struct Query {
     pub reads_ports: bool,
 }
 
+/// So many queries fit into one message, and so do their reports if those list no flow.
+pub const MAX_QUERIES: usize = 14;
+
 /// What a query asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
@@ -77,6 +80,9 @@ pub struct Report {
     /// A digest of the gateways that this one knows. The asker must not have overlooked any.
     #[schema(8)]
     pub gateways: u64,
+    /// This gateway answers [`Queries`](super::Message::Queries). Those before release 0.6.0 ignore them.
+    #[schema(12)]
+    pub reads_many: bool,
 }
 
 /// All the addresses of a translated flow. A socket that has had two translations has two keys, because

@@ -12,7 +12,7 @@ use crate::{
         verdict::{AddressEvent, Review},
     },
     ports::{
-        Event, LocalPort,
+        Event, LocalPort, Offer,
         effects::{Effect, HostParts},
         migration,
     },
@@ -38,8 +38,17 @@ impl Executor {
 
     /// Has the ports whose turn it is ask their gateways.
     pub(super) fn offer_turns(&mut self, sink: &mut dyn Sink) {
-        while let Some(index) = self.turns.offer(self.now) {
-            self.port_event(index, Event::Reconcile, sink);
+        while let Some(Offer { gateway, tenant, ports }) = self.turns.offer(self.now) {
+            ports.into_iter().for_each(|index| self.port_event(index, Event::Reconcile, sink));
+            let queries = self.turns.close_offer(gateway, self.now);
+            let (id, message) = match queries[..] {
+                [] => continue,
+                [(id, query)] => (id, Message::Query(query)),
+                [(id, _), ..] => (id, Message::Queries { all: queries }),
+            };
+            let Some(&tunnel) = self.config.fleet.gateways.get(&gateway) else { continue };
+            let (to, port) = (HostRef { id: gateway, tunnel }, ObjectRef { tenant, id });
+            self.output.state_message(&self.config, to, port, &message, sink);
         }
     }
 
@@ -77,8 +86,8 @@ impl Executor {
         let port = local.id();
         let may_call_out = matches!(event, Event::GuestArrived(_))
             && local.config.as_ref().is_some_and(|it| it.is_public());
-        if let Event::Report(gateway, _) = event {
-            self.turns.hear(gateway, index, self.now);
+        if let Event::Report(gateway, report) = &event {
+            self.turns.hear(*gateway, index, report.reads_many, self.now);
         }
         let host = HostParts {
             me: self.config.fleet.me,

@@ -122,6 +122,7 @@ mod tests {
                 pause: false,
                 incomplete_for: crate::Millis(4),
                 gateways: 6,
+                reads_many: true,
             }),
             Message::Renew(translation, Time(4)),
             Message::Renewed(translation, Time(5)),

@@ -1,18 +1,20 @@
 //! Rule 6: how a table that has a term becomes whole, by the gateways' reports or by waiting.
 
+mod handshakes;
 mod leftovers;
 mod queries;
 mod turns;
 
 use std::collections::BTreeSet;
 
+pub use handshakes::Handshakes;
 pub use leftovers::Leftovers;
 use meshgate_model::{Floating, Forward, HostId};
 use meshgate_wire::{
     packet::FlowKey,
     peer::{Report, Scope, Translation},
 };
-pub use turns::Turns;
+pub use turns::{Offer, Turns};
 
 use self::queries::{Asker, Queries};
 use super::effects::{Context, Effect};
@@ -51,7 +53,7 @@ impl Recovery {
     }
 
     /// For an active port.
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, is_awaited: bool, cx: &mut Context) {
         let table = cx
             .serving()
             .filter(|it| matches!(it.past.datagrams, Coverage::Presumed | Coverage::Partial));
@@ -64,7 +66,7 @@ impl Recovery {
         let asker = Asker { life: table.life, term, generation, epoch, scope: Scope::Datagrams };
         let may_ask = cx.config.is_some_and(|it| it.is_public() && !table.is_overtaken(it.term()));
         self.queries.take_if(|queries| !may_ask || queries.asker != asker);
-        if left == Some(Millis::ZERO) || may_ask && self.ask_gateways(asker, cx) {
+        if left == Some(Millis::ZERO) || may_ask && self.ask_gateways(asker, is_awaited, cx) {
             cx.update_table(cx.index, |table| table.past.datagrams = Coverage::Whole);
             self.stop();
         } else if let Some(left) = left {
@@ -73,11 +75,11 @@ impl Recovery {
     }
 
     /// Returns whether the table has every live flow now.
-    fn ask_gateways(&mut self, asker: Asker, cx: &mut Context) -> bool {
+    fn ask_gateways(&mut self, asker: Asker, is_awaited: bool, cx: &mut Context) -> bool {
         let now = cx.host.now;
         let start = || Box::new(Queries::new(asker, cx.host.nonces.draw()));
         let queries = self.queries.get_or_insert_with(start);
-        queries.poll(cx);
+        queries.poll(is_awaited, cx);
         let has_term = cx.serving().is_some_and(|it| it.past.datagrams == Coverage::Partial);
         // A guest without a life's name is told of other lives' flows too.
         let is_sure = |flow: &Flow, cx: &Context| asker.life.is_known() && !may_be_called(flow, cx);

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, mem};
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id, Life};
 use meshgate_wire::peer::{Message, Query, Report, Scope, Translation, TranslationKey};
 
+use super::turns::{Applicant, Turn, Turns};
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
     ports::{
@@ -30,6 +31,14 @@ pub struct Asker {
     pub generation: Generation,
     pub epoch: Epoch,
     pub scope: Scope,
+}
+
+impl Asker {
+    /// For a question about any life, which fences nothing.
+    pub fn about(scope: Scope, cx: &Context) -> Self {
+        let (generation, epoch) = (cx.ownership().holds, cx.epoch());
+        Self { life: Life::UNKNOWN, term: Id(0), generation, epoch, scope }
+    }
 }
 
 /// None of it is saved. After a restart or a move, the host asks again.
@@ -74,35 +83,36 @@ impl Queries {
         }
     }
 
-    /// Sends the queries that are due. They wait for [their turn](super::Turns), but for the first about handshakes,
-    /// whose answer must come before the term.
-    pub fn poll(&mut self, cx: &mut Context) {
+    /// Sends the queries that are due, and whose [turn](super::Turns) it is.
+    pub fn poll(&mut self, is_awaited: bool, cx: &mut Context) {
         let (fleet, now) = (cx.host.gateways, cx.host.now);
         if !fleet.keys().eq(self.gateways.keys()) {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
         }
         let Asker { life, term, generation, scope, .. } = self.asker;
+        let port = cx.ownership().port;
+        let applicant = Applicant { tenant: port.tenant, index: cx.index, is_awaited };
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
-            let is_urgent = gateway.retry == Millis::ZERO && scope == Scope::Handshakes;
-            if !gateway.is_done
-                && now >= gateway.query_at
-                && (is_urgent || cx.host.turns.take(id, cx.index, now))
-            {
-                gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
-                gateway.query_at = now + gateway.retry;
-                let query = Query {
-                    generation,
-                    round: self.round,
-                    after: gateway.after,
-                    life,
-                    term,
-                    scope,
-                    reads_ports: true,
-                };
-                cx.emit(Effect::Send(HostRef { id, tunnel }, Message::Query(query)));
+            if gateway.is_done || now < gateway.query_at {
+                continue;
             }
+            let (round, after) = (self.round, gateway.after);
+            let query = Query { generation, round, after, life, term, scope, reads_ports: true };
+            match cx.host.turns.take(id, applicant, (port.id, query), now) {
+                Turn::Wait => continue,
+                Turn::Alone => cx.emit(Effect::Send(HostRef { id, tunnel }, Message::Query(query))),
+                Turn::Shared => {}
+            }
+            gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
+            gateway.query_at = now + gateway.retry;
         }
+    }
+
+    /// From when on every gateway that has yet to report counts as silent.
+    pub fn rest_are_silent_at(&self, turns: &Turns, now: Time) -> Time {
+        let rest = self.gateways.iter().filter(|(_, gateway)| !gateway.is_done);
+        rest.map(|(&id, _)| turns.silent_at(id, now)).max().unwrap_or(Time::ZERO)
     }
 
     /// When to poll again.

@@ -25,6 +25,7 @@ struct Request {
     replaces: Id,
     repeat_at: Time,
     gap: Millis,
+    was_awaited: bool,
 }
 
 impl TermRequests {
@@ -34,7 +35,7 @@ impl TermRequests {
     }
 
     /// For an active port. It does not ask while it `expects_parent`, whose table would make that needless.
-    pub fn poll(&mut self, expects_parent: bool, cx: &mut Context) {
+    pub fn poll(&mut self, expects_parent: bool, is_awaited: bool, cx: &mut Context) {
         let Some((table, port)) = cx.serving().zip(cx.config) else { return self.cancel() };
         let latest = port.term();
         self.0.take_if(|it| it.run != table.run);
@@ -46,22 +47,30 @@ impl TermRequests {
         let has_frozen_parent = table.past.datagrams >= Coverage::Partial;
         let may_ask = port.is_public() && (is_activated || has_frozen_parent) && !expects_parent;
         if may_ask && table.needs_term(latest, cx.epoch()) {
-            self.ask(table, latest.number, cx);
+            self.ask(table, latest.number, is_awaited, cx);
         }
     }
 
-    fn ask(&mut self, table: NatTable, replaces: Id, cx: &mut Context) {
+    fn ask(&mut self, table: NatTable, replaces: Id, is_awaited: bool, cx: &mut Context) {
         let now = cx.host.now;
         self.0.take_if(|it| it.replaces != replaces);
         let request = self.0.get_or_insert_with(|| {
             let nonce = cx.host.nonces.draw();
-            Request { run: table.run, nonce, replaces, repeat_at: now, gap: Millis::ZERO }
+            Request {
+                run: table.run,
+                nonce,
+                replaces,
+                repeat_at: now,
+                gap: Millis::ZERO,
+                was_awaited: false,
+            }
         });
-        if now >= request.repeat_at {
+        if now >= request.repeat_at || is_awaited && !request.was_awaited {
+            request.was_awaited = is_awaited;
             request.gap = (request.gap * 2).clamp(FIRST_REPEAT, LAST_REPEAT);
             request.repeat_at = now + request.gap;
             let term = Some(TermRequest { replaces, life: table.life, nonce: request.nonce });
-            cx.emit(Effect::RequestRanges(RangeRequest { term, ..cx.request() }));
+            cx.emit(Effect::RequestRanges(RangeRequest { term, is_awaited, ..cx.request() }));
         }
         cx.emit(Effect::WakeAt(request.repeat_at));
     }
