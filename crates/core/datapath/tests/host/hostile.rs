@@ -239,6 +239,7 @@ fn first_packets_wait_for_one_handshake_and_keep_their_order() {
         assert!(world.send(client, &packet.clone().with_data([number])).is_none());
     }
     world.loses_handshakes = false;
+    world.wait(110);
     world.inject(client, &packet.with_data([200]).bytes());
     world.settle();
     assert!(world.arrived.iter().map(|it| *it.2.last().unwrap()).eq(0..=200));

@@ -336,6 +336,10 @@ fn idle_ports_that_have_lost_their_tables_ask_about_no_handshake_and_share_their
     let streams = Vec::from_iter(vms.iter().map(|&vm| world.connect(vm, SERVER, UDP).unwrap()));
     world.ignore_queries();
     world.restart(0, Disk::Blank);
+    for &vm in &vms {
+        let local = world.packet(vm, "10.0.0.250:9", Kind::Udp);
+        world.inject(vm, &local.bytes());
+    }
     world.wait(2_000);
     world.capture.clear();
     world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);

@@ -267,6 +267,16 @@ fn an_answer_that_is_lost_costs_no_packet() {
 }
 
 #[test]
+fn a_burst_of_first_packets_gets_two_challenges_and_one_answer_lets_all_in() {
+    let (mut sender, mut receiver) = pair();
+    let burst = Vec::from_iter((0..300).map(|_| sender.data(&receiver)));
+    let challenges = Vec::from_iter(burst.iter().filter_map(|it| receiver.offer(it).1));
+    assert_eq!(challenges.len(), 2);
+    _ = receiver.offer(&sender.offer(&challenges[0]).1.unwrap());
+    assert!(burst.iter().all(|it| receiver.offer(it).0.is_ok()));
+}
+
+#[test]
 fn two_packets_prove_both_directions() {
     let (mut client, mut server) = pair();
     for _ in 0..3 {

@@ -38,7 +38,10 @@ pub(super) struct Slot {
     _unused: u8,
     /// Unless it is zero, the peer has said that it cannot judge a date.
     pub reads_no_dates: u8,
-    _spare: [u8; 10],
+    /// The sequence of the first packet of the burst that was last challenged, and how many of that have been.
+    pub challenged: U64,
+    pub challenges: u8,
+    _spare: u8,
 }
 
 pub(super) const SLOT_BYTES: usize = 128;

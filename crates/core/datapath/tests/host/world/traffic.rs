@@ -128,6 +128,14 @@ impl World {
         self.client_speaks(&connection).then_some(connection)
     }
 
+    /// After a loss, a host's first SYN waits for half a second for gateways that answer no question.
+    pub fn outwait_silent_gateways(&mut self, vm: ObjectRef) {
+        let syn = self.packet(vm, super::SERVER, Kind::tcp("S", 99, 0));
+        self.inject(vm, &syn.bytes());
+        self.wait(510);
+        assert!(self.arrival().is_some_and(|it| it.1.to == syn.to));
+    }
+
     /// Whether a request arrives. It panics if one arrives anywhere else, or looks any different.
     pub fn client_speaks(&mut self, connection: &Connection) -> bool {
         let Connection { client, server, request, response } = connection;

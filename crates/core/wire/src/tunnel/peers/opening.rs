@@ -26,8 +26,10 @@ use crate::tunnel::{
     timestamps::MAX_ROUND_TRIP,
 };
 
-/// A challenge is not repeated within this time, which is a long round trip. One answer lets in every packet that is held.
+/// One answer lets in every packet that is held. So those that a peer sends within this time, which is a long
+/// round trip, get one challenge, and one more in case that is lost.
 const CHALLENGE_PAUSE: Duration = Duration::from_millis(100);
+const MAX_CHALLENGES: u8 = 2;
 
 type Packet<'a> = (&'a Header, u32);
 
@@ -151,10 +153,17 @@ impl Process {
         now: Duration,
     ) -> Option<Handshake> {
         // An answer to an earlier process is of no use.
-        let asked_at = slot.from.asked_at.get();
-        if asked_at > self.start && !leads_by(steps(now), asked_at, CHALLENGE_PAUSE) {
+        let (asked_at, first) = (slot.from.asked_at.get(), slot.challenged.get());
+        let is_under_way =
+            asked_at > self.start && !leads_by(steps(now), asked_at, CHALLENGE_PAUSE);
+        // A replay's challenge goes to whoever has sent that, and must not stand in for a fresh packet's.
+        let is_same_burst = !leads_by(header.sequence, first, CHALLENGE_PAUSE);
+        if !(is_under_way && is_same_burst) {
+            (slot.challenged, slot.challenges) = (header.sequence.into(), 0);
+        } else if slot.challenges >= MAX_CHALLENGES {
             return None;
         }
+        slot.challenges += 1;
         let mut said = self.handshake(slot, now);
         said.offer.set(token(salt, header.sequence));
         said.floor.set(slot.to.answer(session_id(header, salt)));

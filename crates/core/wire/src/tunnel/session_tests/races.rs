@@ -118,6 +118,8 @@ fn after_any_faults_and_replays_they_hear_each_other_again() {
                 _ => link.step(at),
             }
         }
+        // A challenge that was lost is repeated after this.
+        link.wait(SECOND / 9);
         let heard = [0; 4].map(|_| {
             link.settle();
             let before = link.taken.len();
