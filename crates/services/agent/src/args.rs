@@ -212,6 +212,10 @@ pub struct Args {
     #[arg(hide = !HAS_LAB)]
     pub agents_on_machine: NonZeroU16,
 
+    /// The nftables rules that guard this machine's kernel. Load them again after each reload of its firewall
+    #[arg(long, value_name = "RULES", env = "MESHGATE_KERNEL_FILTER", hide_env_values = true)]
+    pub kernel_filter: Option<String>,
+
     /// Serve /metrics and /healthz on this address
     #[arg(long, help_heading = "Watching", value_name = "ADDR")]
     pub metrics_listen: Option<SocketAddr>,

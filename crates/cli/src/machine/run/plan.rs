@@ -94,6 +94,8 @@ impl Plan {
             folder,
         };
         draft.describe(args.service)?;
+        let filter = draft.plan.filter.clone();
+        draft.plan.settings.extend(filter.map(|it| ("MESHGATE_KERNEL_FILTER".into(), it)));
         draft.flags.push(("--log-format", name_of(log_format)));
 
         let setting = flags_setting(args.service);

@@ -5,7 +5,6 @@
 //! For that time it also guards the host from a guest, and a switched guest from its old network.
 
 mod domain;
-mod kernel_filter;
 mod naming;
 
 use std::{
@@ -18,7 +17,10 @@ use clap::{Parser, Subcommand};
 use serde::{Deserialize, Serialize};
 
 use self::domain::Domain;
-use crate::runs::{self, Name, Origin, Process, Report, ReportedDevice};
+use crate::{
+    net::kernel_filter,
+    runs::{self, Name, Origin, Process, Report, ReportedDevice},
+};
 
 /// The hook's own files. Unlike the reports, only root can write them.
 const STATE_FOLDER: &str = "/run/libvirt/meshgate";
@@ -81,7 +83,7 @@ fn on_operation(
 ) -> anyhow::Result<()> {
     // This comes before every start of a guest, and before its devices exist.
     if operation == "prepare"
-        && let Err(error) = kernel_filter::load()
+        && let Err(error) = load_tap_filter()
     {
         eprintln!("cannot keep {guest} from this host's kernel: {error:#}");
     }
@@ -139,6 +141,18 @@ fn on_operation(
         _ => {}
     }
     Ok(())
+}
+
+/// The host's role loads the same rules, but a container may start after the guests do.
+fn load_tap_filter() -> anyhow::Result<()> {
+    const OPERATORS: &str = "/etc/meshgate/taps.nft";
+    let rules = match fs::read_to_string(OPERATORS) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            include_str!("../../../../../deploy/taps.nft").to_owned()
+        }
+        read => read.context(OPERATORS)?,
+    };
+    kernel_filter::load(&rules).map(drop)
 }
 
 fn take_incoming(path: &Path) -> Option<Incoming> {

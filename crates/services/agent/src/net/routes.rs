@@ -227,15 +227,17 @@ impl Kernel {
     }
 
     /// The addresses at which the machine answers on its links, broadcast addresses too. Those of
-    /// the loopback device are left out, because a cloud on one machine has its outside there.
-    pub fn link_addresses(&self) -> Option<Vec<IpAddr>> {
+    /// the loopback device can be left out, because a cloud on one machine has its outside there.
+    pub fn link_addresses(&self, has_loopback: bool) -> Option<Vec<IpAddr>> {
         let request = AddressMessage::default();
         let mut all = Vec::new();
         dump(Message::GetAddress(request), |reply| {
             let Message::NewAddress(AddressMessage { header, attributes, .. }) = reply else {
                 return;
             };
-            for attribute in attributes.into_iter().filter(|_| header.index != LOOPBACK) {
+            for attribute in
+                attributes.into_iter().filter(|_| has_loopback || header.index != LOOPBACK)
+            {
                 match attribute {
                     AddressAttribute::Local(address @ IpAddr::V4(_)) => {
                         let subnet = IpNet::new(address, header.prefix_len).ok();

@@ -72,6 +72,7 @@ impl UplinkCheck {
         tun: &str,
         file: &Arc<DeviceFile>,
         targets: Option<&[Ipv4Addr]>,
+        guards_loopback: bool,
     ) -> io::Result<Self> {
         let named = targets.filter(|targets| !targets.is_empty());
         let mut checker = Checker {
@@ -83,6 +84,8 @@ impl UplinkCheck {
             destinations: VecDeque::new(),
             rounds_without_route: 0,
             way_in: WayIn::default(),
+            guards_loopback,
+            with_loopback: Vec::new(),
             own_addresses: Vec::new(),
             next_hops: NextHops::default(),
             ipv6_next_hops: NextHops::default(),
@@ -126,7 +129,10 @@ struct Checker {
     /// For how long the kernel has had a route to none of them.
     rounds_without_route: u32,
     way_in: WayIn,
+    /// The machine's filter keeps tenants from the loopback device's addresses, except during a reload.
+    guards_loopback: bool,
     own_addresses: Vec<IpAddr>,
+    with_loopback: Vec<IpAddr>,
     next_hops: NextHops,
     ipv6_next_hops: NextHops,
     forwarding: Forwarding,
@@ -135,8 +141,13 @@ struct Checker {
 
 impl Checker {
     fn check(&mut self, Traffic { public, destination }: Traffic) -> Findings {
-        if let Some(addresses) = self.kernel.link_addresses() {
+        if let Some(addresses) = self.kernel.link_addresses(false) {
             self.own_addresses = addresses;
+        }
+        if self.guards_loopback
+            && let Some(addresses) = self.kernel.link_addresses(true)
+        {
+            self.with_loopback = addresses;
         }
         let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
         let [coverage, ipv6] = public.map_or_else(Default::default, |blocks| {
@@ -154,7 +165,8 @@ impl Checker {
             },
             false => Verdict::default(),
         };
-        Findings { verdict, own_addresses: self.own_addresses.clone() }
+        let own = if self.guards_loopback { &self.with_loopback } else { &self.own_addresses };
+        Findings { verdict, own_addresses: own.clone() }
     }
 
     fn ipv6_trouble(&mut self, tun: &Link, coverage: &Coverage) -> Option<String> {
