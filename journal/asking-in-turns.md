@@ -31,3 +31,5 @@ They now take turns, and a gateway has at most one from each host waiting. In th
 
 **The equal numbers were chance,** since no message is ever dropped as overdue. In a profile, a gateway spent 0.4 s of CPU on 20 s in which thousands of terms were granted and asked about, and no function of ours took 2% of that.
 So whether those questions broke that run's four connections is not known.
+
+Release 0.6.0 built the message about many ports after all, and has the question about handshakes take turns too: see [ZN2](bugs/0.5.0/ZN2-first-questions-break-others.md).

@@ -11,12 +11,13 @@ use std::{
 use meshgate_model::{HostId, HostRef, ObjectRef};
 use meshgate_schema::Message;
 use meshgate_wire::{
-    peer::{DetourMessage, Loss, Page},
+    peer::{DetourMessage, Loss, OrphanCursor, Page},
     stream::Update,
 };
 
 use super::{Gateway, GatewaySink, claims::ClaimKind};
 use crate::{
+    DropReason,
     conntrack::DATAGRAM_IDLE,
     time::{Millis, Time},
 };
@@ -35,8 +36,25 @@ const PER_PAGE: usize = 16;
 struct Inquiry {
     since: Time,
     ask_at: Time,
-    /// The gateways that have yet to list all, each with its last list and the pages of that so far.
-    awaited: BTreeMap<HostId, (Time, Vec<u32>)>,
+    /// The gateways that have yet to list all.
+    awaited: BTreeMap<HostId, Listing>,
+}
+
+/// How far one gateway has got.
+#[derive(Debug, Default)]
+struct Listing {
+    /// Where its last whole list ended.
+    after: Option<OrphanCursor>,
+    /// Its last try at the next, and the pages of that so far.
+    made_at: Time,
+    pages: Vec<u32>,
+}
+
+impl Listing {
+    fn question(&self, loss: Loss) -> DetourMessage {
+        self.after
+            .map_or(DetourMessage::AskOrphans(loss), |it| DetourMessage::AskMoreOrphans(loss, it))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -64,21 +82,29 @@ impl Inquiries {
         !self.is_empty() && now < self.early_holds_end
     }
 
-    fn hear(&mut self, from: HostId, page: &Page) {
-        let Some(Inquiry { awaited, .. }) = self.open.get_mut(&page.loss) else { return };
-        let Some((list, pages)) = awaited.get_mut(&from).filter(|_| page.count > 0) else { return };
-        if std::mem::replace(list, page.made_at) != page.made_at {
-            pages.clear();
+    /// Returns the question for the next list, if this page ends one that has a next.
+    fn hear(&mut self, from: HostId, page: &Page) -> Option<DetourMessage> {
+        let Inquiry { awaited, .. } = self.open.get_mut(&page.loss)?;
+        let listing =
+            awaited.get_mut(&from).filter(|it| page.count > 0 && it.after == page.after)?;
+        if std::mem::replace(&mut listing.made_at, page.made_at) != page.made_at {
+            listing.pages.clear();
         }
-        if !pages.contains(&page.index) {
-            pages.push(page.index);
+        if !listing.pages.contains(&page.index) {
+            listing.pages.push(page.index);
         }
-        if pages.len() >= page.count as usize {
-            awaited.remove(&from);
+        if listing.pages.len() < page.count as usize {
+            return None;
         }
+        if page.next.is_some() {
+            *listing = Listing { after: page.next, ..Listing::default() };
+            return Some(listing.question(page.loss));
+        }
+        awaited.remove(&from);
         if awaited.is_empty() {
             self.open.remove(&page.loss);
         }
+        None
     }
 }
 
@@ -117,15 +143,19 @@ impl Gateway {
             if !self.has_seen(loss) {
                 continue;
             }
-            let (own, me) = (self.orphans_of(loss, now), self.id());
-            self.orphans.add(&own, now);
+            let (mut rest, me) = (Some(None), self.id());
+            while let Some(after) = rest {
+                let (own, next) = self.orphans_of(loss, after, now);
+                self.orphans.add(&own, now);
+                rest = next.map(Some);
+            }
             let others = self.config.gateways.keys().filter(|&&it| Some(it) != me);
             let awaited = BTreeMap::from_iter(others.map(|&it| (it, Default::default())));
             if !awaited.is_empty() && self.inquiries.open.len() < MAX_INQUIRIES {
                 self.inquiries.open.insert(loss, Inquiry { since: now, ask_at: now, awaited });
             }
             if self.is_current {
-                self.pages_of(loss, now).iter().for_each(|it| self.tell_gateways(it, sink));
+                self.pages_of(loss, None, now).iter().for_each(|it| self.tell_gateways(it, sink));
                 self.ask_about(loss, now, sink);
             } else {
                 self.inquiries.early_holds_end = now + LONGEST_HOLD;
@@ -150,31 +180,65 @@ impl Gateway {
     fn ask_about(&mut self, loss: Loss, now: Time, sink: &mut impl GatewaySink) {
         let Some(inquiry) = self.inquiries.open.get_mut(&loss) else { return };
         inquiry.ask_at = if now < inquiry.since + LONGEST_HOLD { now } else { now + SLOW_REPEAT };
-        let known = |&id: &HostId| Some(HostRef { id, tunnel: *self.config.gateways.get(&id)? });
-        for to in Vec::from_iter(inquiry.awaited.keys().filter_map(known)) {
+        for (to, question) in
+            Vec::from_iter(inquiry.awaited.iter().map(|it| (*it.0, it.1.question(loss))))
+        {
+            self.ask_gateway(to, &question, sink);
+        }
+    }
+
+    fn ask_gateway(&mut self, id: HostId, question: &DetourMessage, sink: &mut impl GatewaySink) {
+        if let Some(&tunnel) = self.config.gateways.get(&id) {
             _ = self.send_sealed(
-                to,
+                HostRef { id, tunnel },
                 DetourMessage::header(),
-                &DetourMessage::AskOrphans(loss).encode(),
+                &question.encode(),
                 sink,
             );
         }
     }
 
-    pub(super) fn pages_of(&mut self, loss: Loss, now: Time) -> Vec<DetourMessage> {
-        let all = self.orphans_of(loss, now);
+    pub(super) fn send_orphans(
+        &mut self,
+        peer: HostRef,
+        (loss, after): (Loss, Option<OrphanCursor>),
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let pages = self.pages_of(loss, after, now);
+        pages
+            .iter()
+            .try_for_each(|it| self.send_sealed(peer, DetourMessage::header(), &it.encode(), sink))
+    }
+
+    /// Those of the list that begins `after` that flow.
+    fn pages_of(
+        &mut self,
+        loss: Loss,
+        after: Option<OrphanCursor>,
+        now: Time,
+    ) -> Vec<DetourMessage> {
+        let (all, next) = self.orphans_of(loss, after, now);
         let pages = all.len().div_ceil(PER_PAGE).max(1) as u32;
         let (count, mut parts) =
             (if self.has_seen(loss) { pages } else { 0 }, all.chunks(PER_PAGE));
         let page = |index| {
             let orphans = parts.next().unwrap_or_default().to_vec();
-            DetourMessage::Orphans(Page { loss, orphans, made_at: now, index, count })
+            DetourMessage::Orphans(Page { loss, orphans, made_at: now, index, count, after, next })
         };
         (0..pages).map(page).collect()
     }
 
-    pub(super) fn hear_orphans(&mut self, from: HostId, page: &Page, now: Time) {
+    pub(super) fn hear_orphans(
+        &mut self,
+        from: HostId,
+        page: &Page,
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) {
         self.orphans.add(&page.orphans, now);
-        self.inquiries.hear(from, page);
+        if let Some(question) = self.inquiries.hear(from, page) {
+            self.ask_gateway(from, &question, sink);
+        }
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use meshgate_model::ObjectRef;
 use meshgate_wire::{
     packet::{Ip, Transport},
-    peer::{Call, DetourMessage, Loss, Orphan},
+    peer::{Call, DetourMessage, Loss, Orphan, OrphanCursor},
 };
 
 use super::{Gateway, GatewaySink};
@@ -22,8 +22,9 @@ use crate::{
     time::{Millis, Time},
 };
 
-/// Further ones are not dropped.
-const MAX_PER_ADDRESS: usize = 2_048;
+/// A gateway sends no more than so many at once, which its peer's socket holds.
+const MAX_PER_LIST: usize = 2_048;
+/// An address may have no more than are still free. Further ones are not dropped.
 const MAX_ORPHANS: usize = 1 << 20;
 /// Between two sweeps, and between two words that one flow is taken over.
 const PAUSE: Millis = Millis(1_000);
@@ -78,7 +79,7 @@ impl Orphans {
             self.count = self.flows.values().map(BTreeMap::len).sum();
         }
         let flows = self.flows.entry(*call.public.ip()).or_default();
-        if flows.len() < MAX_PER_ADDRESS && self.count < MAX_ORPHANS || flows.contains_key(&call) {
+        if flows.len() + self.count < MAX_ORPHANS || flows.contains_key(&call) {
             let entry = Entry { port, until: now + lasts.min(DATAGRAM_IDLE), told_at: now };
             self.count += usize::from(flows.insert(call, entry).is_none());
         }
@@ -120,14 +121,25 @@ impl Gateway {
         if is_refused { Err(DropReason::HoldDown) } else { Ok(()) }
     }
 
-    /// Those that this gateway has on record. One that another port has taken over names that.
-    pub(super) fn orphans_of(&mut self, Loss { address, port }: Loss, now: Time) -> Vec<Orphan> {
-        let IpAddr::V4(public) = address else { return Vec::new() };
+    /// One list of those that this gateway has on record, and where that ends if more may follow. One that another port
+    /// has taken over names that.
+    pub(super) fn orphans_of(
+        &mut self,
+        Loss { address, port }: Loss,
+        after: Option<OrphanCursor>,
+        now: Time,
+    ) -> (Vec<Orphan>, Option<OrphanCursor>) {
+        let IpAddr::V4(public) = address else { return Default::default() };
         let next = self.config.claims.floating_on(address).next().filter(|&it| it != port);
         let next = next.map(|it| self.config.receiver_for(it, address));
-        let callers = self.record.users_of(public).filter(|&it| Some(it) != next);
-        let calls = callers.flat_map(|port| self.record.calls(port, now).map(move |it| (port, it)));
+        let is_left = |&it: &_| Some(it) != next && after.is_none_or(|after| after.port <= it);
+        let calls = self.record.users_of(public).filter(is_left).flat_map(|port| {
+            let after = after.filter(|it| it.port == port).map(|it| it.key);
+            self.record.calls(port, after, now).map(move |it| (port, it))
+        });
+        let mut last = None;
         let calls = calls.filter_map(|(port, (key, lasts))| {
+            last = Some(OrphanCursor { port, key });
             let call = Call { public: key.public, remote: key.remote, protocol: key.protocol };
             let port = self.orphans.get(call, now).map_or(port, |it| it.port);
             (address == *key.public.ip() && call.has_caller()).then_some(Orphan {
@@ -136,7 +148,9 @@ impl Gateway {
                 lasts,
             })
         });
-        calls.take(MAX_PER_ADDRESS).collect()
+        let list = Vec::from_iter(calls.take(MAX_PER_LIST));
+        let end = last.filter(|_| list.len() == MAX_PER_LIST);
+        (list, end)
     }
 
     /// A port that may send this packet gets the answers to it. That is repeated while it sends, in case a gateway has missed it.

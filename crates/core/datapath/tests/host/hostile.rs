@@ -217,7 +217,8 @@ fn a_gateway_that_has_rebooted_sends_no_datagram_of_a_one_way_stream_out_again()
         for loses_handshakes in [true, false] {
             world.loses_handshakes = loses_handshakes;
             recorded.iter().for_each(|datagram| world.receive(datagram.clone()));
-            world.settle();
+            // A challenge that was lost is repeated after this.
+            world.wait(110);
             assert!(world.arrival().is_none());
         }
         assert!(world.send(vm, &packet).is_some());

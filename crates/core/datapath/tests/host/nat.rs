@@ -184,6 +184,27 @@ fn a_dead_gateway_delays_a_floating_ips_datagrams_by_half_a_second() {
 }
 
 #[test]
+fn a_floating_ips_next_vm_gets_no_answer_to_any_of_thousands_of_calls() {
+    let mut world = World::new();
+    let (former, next) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(former, FLOATING));
+    let call = |_| {
+        let request = world.packet(former, SERVER, Kind::Udp);
+        world.send(former, &request).unwrap().1.reply(Kind::Udp)
+    };
+    let answers = Vec::from_iter((0..5_000).map(call));
+    world.edit(|cloud| {
+        cloud.detail(former).floating.clear();
+        cloud.float(next, FLOATING);
+    });
+    assert!(world.connect(Party::Outside, "198.19.0.1:22", UDP).is_some());
+    for gateway in [1, 0] {
+        assert!(answers.iter().all(|it| world.send(Party::Outside, it).is_none()), "{gateway}");
+        world.gateways[gateway].is_dead = true;
+    }
+}
+
+#[test]
 fn a_floating_ips_next_vm_gets_no_answer_to_a_call_that_every_gateway_has_forgotten() {
     let (mut world, _, calls) = calls_before_a_move(UDP, |_| {});
     world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));

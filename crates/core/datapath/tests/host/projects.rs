@@ -248,14 +248,32 @@ fn guests_are_told_when_an_address_leaves_a_port_whose_pair_still_covers_it() {
 }
 
 #[test]
-fn a_networks_owner_sends_its_guests_nothing_from_an_address_that_no_route_leads_to_it() {
+fn a_guests_rule_for_a_prefix_admits_no_vm_of_the_owner_that_no_route_leads_to() {
     let mut world = World::new();
     let (owners, red) = (world.open_vm_of(BLUE, 0, "10.0.0.5"), world.vm_of(RED, 1, "10.0.0.6"));
-    let frame = udp_frame((world.mac(owners), world.mac(red)), "203.0.113.7:9", "10.0.0.6:9", b"");
-    let receivers = world.emit(owners, &frame);
-    meshgate_testkit::expect_failure("a-networks-owner-forges-a-source", || {
-        assert_eq!(receivers, [])
+    let passes = |world: &mut World, port| {
+        let (macs, from) = ((world.mac(owners), world.mac(red)), format!("203.0.113.7:{port}"));
+        world.emit(owners, &udp_frame(macs, &from, "10.0.0.6:9", b"")) == [red]
+    };
+    assert!(passes(&mut world, 1), "where anybody may call, a forged source gains nothing");
+    world.edit(|cloud| {
+        for object in cloud.objects(TenantId(1)).values_mut() {
+            if let Object::Rule(rule @ Rule { direction: Direction::Ingress, .. }) = object {
+                rule.remote = Remote::Cidr(net("203.0.113.0/24"));
+            }
+        }
     });
+    assert!(!passes(&mut world, 1) && !passes(&mut world, 2));
+
+    let (destination, nexthop) = (net("203.0.113.0/24"), ip("10.0.0.5").into());
+    let route = meshgate_model::Route { destination, nexthop };
+    world.edit(|cloud| cloud.router(ROUTER).routes = vec![route]);
+    assert!(passes(&mut world, 3));
+    world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+    assert!(!passes(&mut world, 4));
+    let subnet = world.cloud.read(red).fixed_ips[0].subnet;
+    world.edit_subnet(subnet, |it| it.host_routes.push(route));
+    assert!(passes(&mut world, 5));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddrV4};
 use meshgate_model::{HostId, ObjectRef, TenantId};
 use meshgate_schema::Schema;
 
-use super::{LimitUse, Millis, Time};
+use super::{LimitUse, Millis, Time, TranslationKey};
 use crate::tunnel::{Header, Kind};
 
 /// The payload of a state message between gateways.
@@ -27,6 +27,9 @@ pub enum DetourMessage {
     Orphans(Page),
     #[schema(20)]
     AskOrphans(Loss),
+    /// For the list that goes on from there.
+    #[schema(22)]
+    AskMoreOrphans(Loss, OrphanCursor),
     #[schema(21)]
     Adopted(Orphan),
     /// The report of a host that misses some gateway.
@@ -98,4 +101,20 @@ pub struct Page {
     /// How many the list has. Zero if its gateway has yet to see the loss, and so may carry further flows.
     #[schema(5)]
     pub count: u32,
+    /// Where the list before this one ended.
+    #[schema(6)]
+    pub after: Option<OrphanCursor>,
+    /// Where this one ends, if another follows. That must be asked for.
+    #[schema(7)]
+    pub next: Option<OrphanCursor>,
+}
+
+/// A flow in a gateway's record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct OrphanCursor {
+    #[schema(1)]
+    pub port: ObjectRef,
+    #[schema(2)]
+    pub key: TranslationKey,
 }

@@ -126,11 +126,12 @@ impl Gateway {
                 hosts.into_iter().for_each(|host| self.detours.take_offer(peer.id, host, now));
             }
             DetourMessage::AskOrphans(loss) => {
-                for page in self.pages_of(loss, millis(now)) {
-                    self.send_sealed(peer, DetourMessage::header(), &page.encode(), sink)?;
-                }
+                self.send_orphans(peer, (loss, None), millis(now), sink)?
             }
-            DetourMessage::Orphans(page) => self.hear_orphans(peer.id, &page, millis(now)),
+            DetourMessage::AskMoreOrphans(loss, after) => {
+                self.send_orphans(peer, (loss, Some(after)), millis(now), sink)?
+            }
+            DetourMessage::Orphans(page) => self.hear_orphans(peer.id, &page, millis(now), sink),
             DetourMessage::Adopted(orphan) => self.orphans.note(orphan, millis(now)),
             DetourMessage::LimitUse { tenant, host, report } => {
                 report.into_iter().for_each(|it| self.limits.overhear((tenant, host), it, now));
