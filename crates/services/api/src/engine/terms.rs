@@ -80,11 +80,13 @@ fn is_settled(view: &View, request: &RangeRequest) -> bool {
 /// The requests of one write.
 type Bulk = (TenantId, Vec<(HostId, RangeRequest)>);
 
+/// One tenant's, each with the time of its last repeat.
+type Requests = BTreeMap<(Id, HostId), (RangeRequest, Duration)>;
+
 /// Tenants take turns. Those with a VM that is sending go first, and within a tenant such VMs do.
 #[derive(Default)]
 struct Line {
-    /// Each with the time of its last repeat.
-    waiting: BTreeMap<TenantId, BTreeMap<(Id, HostId), (RangeRequest, Duration)>>,
+    waiting: BTreeMap<TenantId, Requests>,
     count: usize,
     /// The tenants that have an [awaited](RangeRequest::is_awaited) request.
     awaited: BTreeSet<TenantId>,
