@@ -355,7 +355,7 @@ pub enum Persistence {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub struct Check {
-    /// It begins with a TLS handshake: `HTTPS` and `TLS-HELLO`, and `HTTP` in a backend that has TLS.
+    /// It begins with a TLS handshake: `HTTPS` and `TLS-HELLO`. So does `HTTP` in a backend that has TLS, for the members without a `check_port`.
     #[schema(1)]
     pub is_tls: bool,
     /// What it then asks for.

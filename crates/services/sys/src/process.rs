@@ -45,12 +45,20 @@ pub fn outlive_parent(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(detach) }
 }
 
-/// Gives the child hard limits on its open files and its bytes of memory, and no core dump.
-pub fn limit_child(command: &mut Command, files: u64, bytes: u64) -> &mut Command {
+/// Gives the child hard limits on its open files, its bytes of memory and each thread's stack, and no core dump.
+pub fn limit_child(
+    command: &mut Command,
+    files: u64,
+    bytes: u64,
+    stack_bytes: u64,
+) -> &mut Command {
     let limit = move || {
-        for (kind, most) in
-            [(libc::RLIMIT_NOFILE, files), (libc::RLIMIT_AS, bytes), (libc::RLIMIT_CORE, 0)]
-        {
+        for (kind, most) in [
+            (libc::RLIMIT_NOFILE, files),
+            (libc::RLIMIT_AS, bytes),
+            (libc::RLIMIT_STACK, stack_bytes),
+            (libc::RLIMIT_CORE, 0),
+        ] {
             // SAFETY: it only reads the limit, which outlives the call.
             check(unsafe {
                 libc::setrlimit(kind, &libc::rlimit { rlim_cur: most, rlim_max: most })

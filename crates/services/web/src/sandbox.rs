@@ -26,6 +26,9 @@ const DEVICES: [&str; 2] = ["dev/null", "dev/urandom"];
 /// HAProxy lowers its limit of connections to fit.
 const FILES_PER_MIB: u64 = 32;
 
+/// Each thread's stack counts against the limit of memory, used or not.
+const STACK_BYTES: u64 = 512 << 10;
+
 /// Its path without links, as a jail has it.
 pub fn find_haproxy(path: &Path) -> anyhow::Result<PathBuf> {
     let found = fs::canonicalize(path).with_context(|| {
@@ -50,7 +53,7 @@ pub fn spawn(
     thread::set_no_new_privs(true)?;
     let most_files = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     let files = most_files.min(FILES_PER_MIB * u64::from(limits.proxy_memory_mib));
-    meshgate_sys::limit_child(&mut command, files, limits.memory_bytes());
+    meshgate_sys::limit_child(&mut command, files, limits.memory_bytes(), STACK_BYTES);
     // Each further arena of glibc's would take 64 MiB of that limit.
     command.env_clear().env("MALLOC_ARENA_MAX", "1").uid(user).gid(user).process_group(0);
     command.spawn().context("cannot start HAProxy as a user of its own")

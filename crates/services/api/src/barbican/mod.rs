@@ -3,6 +3,7 @@
 //! A request may name only what its caller can read. As in Octavia, the caller's token then lets this server's
 //! account read that too, so that a proxy can be made at any later time. Without Keystone, Barbican is told the project.
 
+mod chains;
 mod pem;
 
 use std::{path::PathBuf, time::Duration};
@@ -23,8 +24,10 @@ use crate::{
     identity::{Account, openstack_client, tokens_url},
 };
 
-/// For all that one request names, or that one host asks for.
+/// For what one host asks for.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// For all that one write names. That must be answered within 5 s.
+const WRITE_PATIENCE: Duration = Duration::from_secs(4);
 const MAX_PER_REQUEST: usize = 256;
 /// How many of one project's are fetched at a time.
 const CALLS_PER_PROJECT: usize = 16;
@@ -168,7 +171,7 @@ impl Barbican {
             self.admit_one(secret, project, token).await.map_err(|it| it.explain(secret.id))
         };
         let admitted = stream::iter(secrets).map(admit).buffer_unordered(CALLS_PER_PROJECT);
-        timeout(PATIENCE, admitted.try_collect()).await.map_err(|_| no_answer())?
+        timeout(WRITE_PATIENCE, admitted.try_collect()).await.map_err(|_| no_answer())?
     }
 
     async fn admit_one(
@@ -178,14 +181,13 @@ impl Barbican {
         token: Option<&str>,
     ) -> Result<(), Failure> {
         let Some(service) = &self.service else {
-            return convert(self.fetch(secret, Reader::Project(project)).await?, secret)
-                .await
-                .map(drop);
+            let fetched = self.fetch(secret, Reader::Project(project)).await?;
+            return examine(fetched, secret, pem::require_fit).await;
         };
         let caller = Reader::Token(token.ok_or(Failure::Unauthorized)?);
         let mut fetched = self.fetch(secret, caller).await?;
         let paths = std::mem::take(&mut fetched.paths);
-        convert(fetched, secret).await?;
+        examine(fetched, secret, pem::require_fit).await?;
         match self.fetch_as_service(service, secret).await {
             Err(Failure::Missing) => {}
             other => return other.map(drop),
@@ -210,7 +212,7 @@ impl Barbican {
                 Some(service) => self.fetch_as_service(service, secret).await?,
                 None => self.fetch(secret, Reader::Project(project)).await?,
             };
-            convert(fetched, secret).await
+            examine(fetched, secret, pem::convert).await
         };
         timeout(PATIENCE, reading)
             .await
@@ -329,9 +331,13 @@ async fn send(request: RequestBuilder) -> Result<Vec<u8>, Failure> {
     Ok(body)
 }
 
-async fn convert(Fetched { payloads, .. }: Fetched, secret: SecretRef) -> Result<String, Failure> {
-    let converted =
-        tokio::task::spawn_blocking(move || pem::convert(&payloads, secret.content)).await;
+/// A bundle's key takes long to derive.
+async fn examine<T: Send + 'static>(
+    Fetched { payloads, .. }: Fetched,
+    secret: SecretRef,
+    work: fn(&pem::Payloads, Content) -> Result<T, String>,
+) -> Result<T, Failure> {
+    let converted = tokio::task::spawn_blocking(move || work(&payloads, secret.content)).await;
     converted.map_err(|it| Failure::Unavailable(it.into()))?.map_err(Failure::Unfit)
 }
 

@@ -1,19 +1,13 @@
 //! A pool, as one listener uses it.
-//!
-//! A balancer's proxies share no table, and an edit starts a new process. So persistence keeps no state:
-//! it hashes the client's address, or names the member in a cookie.
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use meshgate_model::{
-    HttpCheck,
-    proxy::{Algorithm, Backend, Check, Frontend, Header, Persistence, Preamble, Word},
-};
+use meshgate_model::proxy::{Algorithm, Backend, Frontend, Header, Persistence, Preamble};
 
 use super::{
-    Draft, backend_name, endpoint,
+    Draft, backend_name, checks, endpoint,
     frontend::{mode, timeout},
-    server_name, text,
+    server_name,
 };
 
 /// HAProxy places a server on its ring by a number, of which it uses 20 bits.
@@ -36,12 +30,7 @@ impl Draft<'_> {
             (_, Algorithm::SourceIpPort) => "hash src_port",
         };
         self.line(format_args!("  balance {balance}\n  hash-type consistent\n  option allbackups"));
-        let cookie = match pool.persistence.as_ref().filter(|_| frontend.is_http) {
-            Some(Persistence::HttpCookie) => Some("SRV insert indirect nocache".into()),
-            Some(Persistence::AppCookie(name)) => text::token(name).map(|it| it + " prefix"),
-            Some(Persistence::SourceIp) | None => None,
-        };
-        cookie.iter().for_each(|it| self.line(format_args!("  cookie {it}")));
+        let has_cookie = frontend.is_http && self.persistence(pool);
 
         let mut shared = pool.tls.as_ref().map(|it| self.tls_to_members(it)).unwrap_or_default();
         shared += match pool.preamble {
@@ -50,7 +39,7 @@ impl Draft<'_> {
             None => "",
         };
         let check = pool.check.as_ref();
-        shared += &check.map(|it| self.check(pool, it)).unwrap_or_default();
+        check.iter().for_each(|it| self.check(pool, it));
 
         let mut numbers = BTreeSet::new();
         for server in &pool.servers {
@@ -62,8 +51,8 @@ impl Draft<'_> {
             let options = [
                 self.source_for(server.via.ip()),
                 server.is_backup.then(|| " backup".into()),
-                cookie.as_ref().map(|_| format!(" cookie {name}")),
-                check.and(server.check_port).map(|it| format!(" port {it}")),
+                has_cookie.then(|| format!(" cookie {name}")),
+                check.map(|it| checks::of_server(pool, it, server)),
             ];
             let (weight, options) =
                 (server.weight.min(256), String::from_iter(options.into_iter().flatten()));
@@ -84,57 +73,5 @@ impl Draft<'_> {
     fn source_for(&self, vip: IpAddr) -> Option<String> {
         let own = self.port.addresses.iter().find(|it| it.is_ipv4() == vip.is_ipv4())?;
         Some(format!(" source {}", endpoint(*own, 0)))
-    }
-
-    /// Returns the options of each server.
-    fn check(&mut self, pool: &Backend, check: &Check) -> String {
-        let milliseconds = |seconds: u32| timeout(1_000 * u64::from(seconds.max(1)));
-        self.line(format_args!("  timeout check {}", milliseconds(check.timeout_s)));
-        check.http.iter().for_each(|it| self.http_check(pool, it));
-        let (inter, rise, fall) =
-            (milliseconds(check.delay_s), check.rise.max(1), check.fall.max(1));
-        let mut options = format!(" check inter {inter} rise {rise} fall {fall}");
-        match (&pool.tls, check.is_tls) {
-            (Some(tls), true) if !tls.alpn.is_empty() => {
-                let alpn = Vec::from_iter(tls.alpn.iter().map(|it| it.word())).join(",");
-                options += &format!(" check-ssl check-alpn {alpn}");
-            }
-            (Some(_), true) => options += " check-ssl",
-            (Some(_), false) => options += " no-check-ssl",
-            (None, true) => options += " check-ssl verify none",
-            (None, false) => {}
-        }
-        options + if pool.preamble.is_some() { " check-send-proxy" } else { "" }
-    }
-
-    fn http_check(
-        &mut self,
-        pool: &Backend,
-        HttpCheck { method, path, host, statuses }: &HttpCheck,
-    ) {
-        let method = text::token(method).unwrap_or_else(|| "GET".into());
-        let send = format!("  http-check send meth {method} uri {}", text::url(path));
-        self.line("  option httpchk");
-        match host.as_deref() {
-            None => self.line(send),
-            // Each member's own address, which is not the one that the proxy calls.
-            Some("") => {
-                let line = |it: &meshgate_model::proxy::Server| match it.address {
-                    IpAddr::V4(address) => format!("{} {address}\n", server_name(it.member)),
-                    IpAddr::V6(address) => format!("{} [{address}]\n", server_name(it.member)),
-                };
-                let hosts = self.file(
-                    &format!("p{}.hosts", pool.pool.0),
-                    pool.servers.iter().map(line).collect(),
-                );
-                self.line(format_args!("{send} ver HTTP/1.1 hdr Host %[srv_name,map({hosts})]"));
-            }
-            Some(host) => self
-                .line(format_args!("{send} ver HTTP/1.1 hdr Host {}", text::url_as_format(host))),
-        }
-        let statuses = Vec::from_iter(statuses.iter().map(|(low, high)| format!("{low}-{high}")));
-        if !statuses.is_empty() {
-            self.line(format_args!("  http-check expect status {}", statuses.join(",")));
-        }
     }
 }

@@ -27,6 +27,7 @@ impl Draft<'_> {
             self.hand_over(frontend);
             frontend.headers.iter().for_each(|&it| self.header(frontend, it));
             frontend.tls.iter().flat_map(|it| it.hsts).for_each(|it| self.hsts(it));
+            self.split_prefixed_cookies();
             self.policies(frontend);
             self.choose_successor();
             self.choose_pool(frontend);

@@ -2,6 +2,8 @@
 
 mod backend;
 mod certificate;
+mod checks;
+mod cookies;
 mod frontend;
 mod handover;
 mod paths;
@@ -79,6 +81,7 @@ impl Draft<'_> {
         self.line(format_args!(
             "global
   tune.ssl.cachesize 0
+  tune.ssl.default-dh-param 2048
   expose-experimental-directives
   nbthread {threads}
   stats socket fd@0 level admin expose-fd listeners

@@ -34,6 +34,11 @@ pub fn argument(text: &str) -> Option<String> {
     token(text).map(|it| format!("\\\"{it}\\\""))
 }
 
+/// A regular expression that matches just that text. It must stand within single quotes.
+pub fn pattern(text: &str) -> String {
+    text.bytes().map(|it| format!("\\x{it:02x}")).collect()
+}
+
 /// A URL or a part of one, where HAProxy takes it as it is.
 pub fn url(text: &str) -> String {
     word(&utf8_percent_encode(text, NOT_IN_URLS).to_string())

@@ -43,6 +43,8 @@ impl Draft<'_> {
             .filter(is_name)
             .map(String::as_str)
             .partition(|it| it.starts_with("TLS_"));
+        // Octavia's default list begins with DHE, which costs many times the work of ECDHE.
+        ciphers.sort_by_key(|it| !it.starts_with("ECDHE-"));
         let versions = tls.spoken_versions();
         ciphers.extend(ciphers.is_empty().then_some(STRONG_CIPHERS));
         // OpenSSL 3 speaks nothing older otherwise.

@@ -1,7 +1,7 @@
 //! Members' health, through edits, crashes and a proxy's start.
 
 use std::{
-    io::Write,
+    io::{Read, Write},
     net::{TcpListener, TcpStream},
     time::{Duration, Instant},
 };
@@ -84,4 +84,39 @@ fn one_failed_check_after_an_edit_puts_no_member_out() {
     rig.serve();
     answer(next_check(&rig, &doctor), 500);
     assert_eq!(who("/", ""), 11);
+}
+
+#[test]
+fn a_check_at_a_monitor_port_has_neither_the_pools_proxy_header_nor_its_tls() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let tls = Tls { versions: vec![TlsVersion::Tls13], ..Tls::default() };
+    (rig.pool().preamble, rig.pool().tls, rig.pool().check) =
+        (Some(Preamble::V1), Some(tls), monitor());
+    let doctor = doctor(&mut rig.pool().servers[0]);
+    rig.serve();
+    let mut first = [0; 6];
+    next_check(&rig, &doctor).read_exact(&mut first).unwrap();
+    assert_eq!(&first, b"GET / ");
+}
+
+#[test]
+fn an_https_check_names_its_domain_and_offers_no_http2() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.serve();
+    let (versions, alpn) = (vec![TlsVersion::Tls13], vec![Alpn::Http2, Alpn::Http11]);
+    let mut check = Check { is_tls: true, ..monitor().unwrap() };
+    check.http.as_mut().unwrap().host = Some("shop.example".into());
+    (rig.pool().tls, rig.pool().check) =
+        (Some(Tls { versions, alpn, ..Tls::default() }), Some(check));
+    let doctor = doctor(&mut rig.pool().servers[0]);
+    rig.serve();
+    let (mut stream, mut head) = (next_check(&rig, &doctor), [0; 5]);
+    stream.read_exact(&mut head).unwrap();
+    let mut hello = vec![0; u16::from_be_bytes([head[3], head[4]]).into()];
+    stream.read_exact(&mut hello).unwrap();
+    // The list of protocols has its length before it.
+    for wanted in [&b"shop.example"[..], b"\x00\x09\x08http/1.1"] {
+        assert!(hello.windows(wanted.len()).any(|it| it == wanted), "{}", wanted.escape_ascii());
+    }
 }

@@ -253,3 +253,12 @@ fn a_frozen_process_is_replaced_while_a_key_does_not_come() {
     rig.signal(Signal::STOP);
     wait("a new process", || rig.pids().iter().any(|it| !frozen.contains(it)).then_some(()));
 }
+
+#[test]
+fn the_most_threads_serve_in_the_least_memory() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.flags = vec!["--proxy-memory-mib=128".into(), "--proxy-threads=64".into()];
+    rig.serve();
+    let mut sockets = [(); 100].map(|()| Client::websocket());
+    assert!(sockets.iter_mut().all(Client::echoes));
+}

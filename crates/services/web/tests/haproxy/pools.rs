@@ -1,6 +1,6 @@
 //! What members are told, who is chosen, and monitors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{HttpCheck, Id, proxy::*};
 
@@ -33,23 +33,67 @@ fn members_learn_the_clients_address_from_headers_or_the_proxy_protocol() {
     assert!(rig.curl(&format!("--output - {PROXY}:81")).contains("\r\n\0\r\nquit\n!"));
 }
 
+/// The header that a browser sends after these answers.
+fn cookies_of(answers: &[&String]) -> String {
+    let set =
+        answers.iter().flat_map(|it| it.lines()).filter_map(|it| it.strip_prefix("set-cookie: "));
+    let jar = BTreeMap::from_iter(set.filter_map(|it| it.split(';').next()?.split_once('=')));
+    format!(
+        "Cookie: {}\r\n",
+        Vec::from_iter(jar.iter().map(|(name, value)| format!("{name}={value}"))).join("; ")
+    )
+}
+
+#[test]
+fn each_pool_keeps_its_own_member_and_all_get_the_applications_cookie_as_it_was_set() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let sticky = |persistence, pool| Backend { persistence: Some(persistence), ..pool };
+    rig.port.proxy.backends = vec![
+        sticky(Persistence::HttpCookie, pool(1, &[11, 12])),
+        sticky(Persistence::HttpCookie, pool(2, &[21, 22])),
+        sticky(Persistence::AppCookie("s$id#".into()), pool(3, &[31, 32])),
+    ];
+    let path = |prefix| rule(Subject::Path, "", Comparison::StartsWith, prefix);
+    let session = rule(Subject::Cookie, "s$id#", Comparison::EqualTo, "42");
+    rig.frontend().policies = vec![
+        Policy { conditions: vec![path("/guests"), session], action: Action::Reject },
+        policy(path("/two"), Action::Pool(Id(2))),
+        policy(path("/login"), Action::Pool(Id(3))),
+    ];
+    rig.serve();
+    let paths = ["/", "/two", "/login"];
+    let first = paths.map(|it| Client::new().get(it, ""));
+    assert!(first[2].contains("set-cookie: SRV3=m31; Max-Age=9\r"), "{}", first[2]);
+    let of_last_release = "Cookie: SRV=m11; s$id#=m31~42\r\n".to_owned();
+    for (cookies, step) in [(cookies_of(&first.each_ref()), 1), (of_last_release, 2)] {
+        for (path, first) in paths.iter().zip(&first).step_by(step).flat_map(|it| [it, it]) {
+            let answer = Client::new().get(path, &cookies);
+            let request = answer.split_once("\r\n\r\n").unwrap().1;
+            assert!(
+                source_of(&answer) == source_of(first) && request.contains("s$id#=42"),
+                "{answer}"
+            );
+        }
+        assert_eq!(who("/guests", &cookies), 403);
+    }
+    let without_session = [(); 2].map(|()| who("/login", "Cookie: SRV3=m31\r\n"));
+    assert_eq!(BTreeSet::from(without_session), [31, 32].into());
+}
+
 #[test]
 fn persistence_holds_in_a_process_that_has_never_seen_the_client_and_as_members_come() {
     let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
     rig.port.proxy.backends[0] = pool(1, &[11, 12, 13]);
-    let cookies =
-        [(Persistence::HttpCookie, "SRV="), (Persistence::AppCookie("s$id#".into()), "s$id#=")];
-    for (persistence, name) in cookies {
+    for persistence in [Persistence::HttpCookie, Persistence::AppCookie("s$id#".into())] {
         rig.pool().persistence = Some(persistence);
         rig.serve();
         let logins = [(); 3].map(|()| Client::new().get("/login", ""));
         assert_eq!(BTreeSet::from(logins.each_ref().map(|it| source_of(it))).len(), 3);
         rig.serve();
         for login in logins.iter().flat_map(|it| [it, it]) {
-            let cookie = login[login.find(name).unwrap()..].split([';', '\r']).next().unwrap();
-            let answer = Client::new().get("/", &format!("Cookie: {cookie}\r\n"));
+            let answer = Client::new().get("/", &cookies_of(&[login]));
             assert_eq!(source_of(&answer), source_of(login));
-            assert_eq!(answer.contains("cookie: s$id#=42\r"), name != "SRV=", "{answer}");
+            assert!(answer.contains("s$id#=42"), "{answer}");
         }
     }
     rig.pool().persistence = Some(Persistence::SourceIp);

@@ -312,7 +312,8 @@ fn attend(number: u16, mut stream: TcpStream) -> std::io::Result<()> {
         // So a monitor's path or host chooses who fails it.
         let is_sick = head.contains(&format!("/sick-{number} "))
             || head.contains(&format!("host: 192.0.2.{number}\r")) && number.is_multiple_of(2);
-        let cookie = if head.contains("/login") { "set-cookie: s$id#=42\r\n" } else { "" };
+        let cookie =
+            if head.contains("/login") { "set-cookie: s$id#=42; Max-Age=9\r\n" } else { "" };
         let (status, body) = (if is_sick { 500 } else { 200 }, format!("member {number}\n{head}"));
         stream.write_all(
             format!("HTTP/1.1 {status} X\r\n{cookie}content-length: {}\r\n\r\n{body}", body.len())

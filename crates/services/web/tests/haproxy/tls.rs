@@ -288,3 +288,17 @@ fn no_version_or_cipher_is_spoken_that_was_left_out() {
         assert_eq!(["--tlsv1.2 --tls-max 1.2", "--tlsv1.3"].map(works), spoken, "{versions:?}");
     }
 }
+
+#[test]
+fn a_cipher_with_dhe_is_spoken_but_not_preferred() {
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    rig.sh("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=a -keyout key -out rsa; cat key >> rsa");
+    let (slow, fast) = ("DHE-RSA-AES256-GCM-SHA384", "ECDHE-RSA-AES128-GCM-SHA256");
+    for (ciphers, chosen) in [(vec![slow.into()], slow), (vec![slow.into(), fast.into()], fast)] {
+        let tls = Tls { ciphers, ..tls(&rig, &["rsa"]) };
+        rig.frontend().tls = Some(Termination { tls, ..Termination::default() });
+        rig.serve();
+        let said = rig.sh(&format!("openssl s_client -connect {PROXY}:80 </dev/null"));
+        assert!(said.contains(&format!("Cipher is {chosen}")), "{said}");
+    }
+}

@@ -101,8 +101,8 @@ fn termination(content: &Content) -> Termination {
 
 fn backend(tenant: &Tenant, id: Id, pool: &MemberPool, parts: &mut Parts) -> Backend {
     let monitor = tenant.naming::<Monitor>(id).map(|it| it.1).find(|it| it.is_up());
-    let check = monitor.map(|Monitor { object, is_tls, .. }| Check {
-        is_tls: *is_tls || pool.has_tls && object.http.is_some(),
+    let mut check = monitor.map(|Monitor { object, is_tls, .. }| Check {
+        is_tls: *is_tls,
         http: object.http.as_deref().cloned(),
         delay_s: object.delay_s.clamp(1, MAX_SECONDS),
         timeout_s: object.timeout_s.clamp(1, MAX_SECONDS),
@@ -129,9 +129,14 @@ fn backend(tenant: &Tenant, id: Id, pool: &MemberPool, parts: &mut Parts) -> Bac
             is_backup: member.is_backup,
         })
     });
+    let servers = Vec::from_iter(servers);
+    // A supervisor of release 0.5.0 goes by this alone.
+    if let Some(check) = check.as_mut().filter(|it| pool.has_tls && it.http.is_some()) {
+        check.is_tls |= servers.iter().all(|it| it.check_port.is_none());
+    }
     Backend {
         pool: id,
-        servers: servers.collect(),
+        servers,
         algorithm: from_word(&pool.algorithm).unwrap_or(Algorithm::RoundRobin),
         persistence: pool.cookie.clone().or(pool.is_persistent.then_some(Persistence::SourceIp)),
         preamble: from_word(&pool.protocol),
