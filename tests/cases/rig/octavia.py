@@ -18,7 +18,7 @@ class Cloud(rig.Cloud):
 class Source:
     """Its listener on port 80 sends to the pool `pages`, and `office` is for policies."""
 
-    def __init__(self):
+    def __init__(self, has_public_vip=False):
         rig.Cloud = Cloud
         self.lab = lab = imports.Lab(flags={"api": f"--barbican-url {webs.BARBICAN}"})
         self.web = webs.Supervisors(lab.cloud, lab.cloud.hosts)
@@ -26,8 +26,12 @@ class Source:
         self.subnet = neutron.subnet("red", "172.20.1", neutron.router("red", "198.18.0.5"))
         self.group = neutron.group("red")
         self.servers = {name: neutron.port(self.subnet, number, self.group, "h0") for name, number in (("pages", 10), ("office", 11))}
-        vip = neutron.port(self.subnet, 50)
-        neutron.floating(vip, PUBLIC)
+        if has_public_vip:
+            fixed = [{"subnet_id": neutron.pool["id"], "ip_address": PUBLIC}]
+            vip = neutron.add("ports", "red", network_id=neutron.public["id"], mac_address="fa:16:3e:78:00:01", fixed_ips=fixed, security_groups=[])
+        else:
+            vip = neutron.port(self.subnet, 50)
+            neutron.floating(vip, PUBLIC)
         [fixed] = vip["fixed_ips"]
         place = {"vip_port_id": vip["id"], "vip_subnet_id": fixed["subnet_id"], "vip_network_id": vip["network_id"], "vip_address": fixed["ip_address"]}
         self.balancer = self.add("loadbalancers", provider="amphora", **place)["id"]

@@ -1,5 +1,6 @@
 //! `meshgate import`.
 
+mod api;
 mod kinds;
 mod losses;
 mod neutron;
@@ -15,14 +16,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use meshgate_client::{Client, Method, Request};
+use meshgate_client::{Method, Request};
 use meshgate_neutron::import::{Batch, CLOUD_PROJECT, Standing};
 
+use self::api::Api;
 use self::plan::Inventory;
 use self::report::{Fate, Report};
 use self::{review::Reviewer, source::Source};
 use crate::Connection;
-use crate::operator::{output::Output, servers::best_first};
+use crate::operator::output::Output;
 
 /// It outlasts an election of the store, and the restart of an API server.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
@@ -68,9 +70,9 @@ pub struct Args {
 
 /// Returns whether no project is held back.
 pub async fn run(args: Args) -> Result<bool> {
-    let api = best_first(args.connection.client()?).await.with_timeout(WRITE_PATIENCE);
+    let api = Api::new(args.connection.client()?).await;
     let list = async || {
-        let listed = api.call(Request::get("/meshgate/v1/import")).await;
+        let listed = api.call(&Request::get("/meshgate/v1/import"), WRITE_PATIENCE).await;
         anyhow::Ok(listed.context("cannot ask Meshgate what it has")?.json::<Inventory>()?)
     };
     // Asked twice, so that a wrong flag shows before the many minutes that Neutron may take.
@@ -145,13 +147,13 @@ fn fates<'a>(
     Ok(chosen.map(|id| (id.as_str(), fate(id))).collect())
 }
 
-async fn write(api: &Client, batches: &[Batch<'_>]) -> Result<()> {
+async fn write(api: &Api, batches: &[Batch<'_>]) -> Result<()> {
     let steps = batches.iter().map(|batch| batch.steps.len()).sum();
     let bar = progress("Importing {wide_bar} {percent}%, {eta} left", steps)?;
     for batch in batches.iter().filter(|batch| !batch.steps.is_empty()) {
         let request =
             Request::write(Method::POST, "/meshgate/v1/import", serde_json::to_vec(batch)?);
-        api.settle(0, &request, WRITE_PATIENCE).await.into_result().with_context(|| {
+        api.call(&request, WRITE_PATIENCE).await.with_context(|| {
             format!("the import has stopped at the project {}; run it again", batch.project)
         })?;
         bar.inc(batch.steps.len() as u64);

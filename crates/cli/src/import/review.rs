@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshgate_client::{Client, Method, Request};
+use meshgate_client::{Method, Request};
 use meshgate_neutron::import::{Batch, Finding, Flaw, Step, without};
 use uuid::Uuid;
 
+use super::api::Api;
 use super::policies;
 use super::source::{Source, text};
 
@@ -31,7 +32,7 @@ pub struct Loss {
 }
 
 pub struct Reviewer<'a> {
-    pub api: &'a Client,
+    pub api: &'a Api,
     pub source: &'a Source,
     pub accept: &'a [String],
 }
@@ -83,7 +84,7 @@ impl Reviewer<'_> {
         let mut body = Vec::new();
         batches.iter().try_for_each(|batch| serde_json::to_writer(&mut body, batch))?;
         let request = Request::write(Method::POST, "/meshgate/v1/import/rehearsal", body);
-        let reply = self.api.with_timeout(REHEARSAL_TIME).call(request).await;
+        let reply = self.api.call(&request, REHEARSAL_TIME).await;
         Ok(reply.context("cannot rehearse the import")?.json()?)
     }
 

@@ -96,6 +96,7 @@ impl Source {
         }
         note_limited_vips(&mut lists);
         note_metadata_hops(&mut lists);
+        leave_public_vip_ports(&mut lists);
         let all = |kind| lists.get(kind).into_iter().flatten();
         let vips = HashSet::<Value>::from_iter(
             all(BALANCERS).filter_map(|it| it.get("vip_port_id").cloned()),
@@ -208,7 +209,8 @@ impl Source {
         };
         let all = ips.as_array().into_iter().flatten().map(|it| &it["ip_address"]);
         let parse = |it: &Value| Some(it.as_str()?.parse::<IpAddr>().ok()?.into());
-        all.chain([get("floating_ip_address")]).filter_map(parse).collect()
+        let vip = (!row.contains_key("vip_port_id")).then(|| get("vip_address"));
+        all.chain([get("floating_ip_address")]).chain(vip).filter_map(parse).collect()
     }
 
     /// Whether another resource than `former` now has a part of this.
@@ -294,6 +296,23 @@ fn note_limited_vips(lists: &mut kinds::Lists) {
         let policy = policies.get(text(balancer, "vip_port_id")).cloned();
         balancer.extend(policy.map(|it| ("vip_qos_policy_id".into(), it)));
     }
+}
+
+/// A VIP on an external network has no port here. Its load balancer asks for its subnet and its address.
+fn leave_public_vip_ports(lists: &mut kinds::Lists) {
+    let networks = lists.get("networks").into_iter().flatten();
+    let external = networks.filter(|it| it.get("router:external") == Some(&true.into()));
+    let external = HashSet::<String>::from_iter(external.map(|it| text(it, "id").into()));
+    let public = lists
+        .get_mut(BALANCERS)
+        .into_iter()
+        .flatten()
+        .filter(|it| external.contains(text(it, "vip_network_id")));
+    let ports = HashSet::<Value>::from_iter(public.filter_map(|it| it.remove("vip_port_id")));
+    lists
+        .entry(PORTS.into())
+        .or_default()
+        .retain(|it| it.get("id").is_none_or(|id| !ports.contains(id)));
 }
 
 /// OVN's leases route to the metadata service by way of a port of its own.

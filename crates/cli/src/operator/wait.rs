@@ -49,13 +49,18 @@ pub async fn run(args: Args) -> Result<bool> {
         if !wait.stragglers.is_empty() || wait.closed.is_some() {
             break;
         }
-        let left = args.timeout.saturating_sub(began.elapsed());
-        if copy == StoreCopy::Fresh {
-            let absent = wait.absent;
-            wait = server.wait(Some(wait.revision), left).await?;
-            wait.absent.retain(|it| absent.contains(it));
-        } else {
-            wait_by_status(&server, &mut wait, left).await?;
+        let left = || args.timeout.saturating_sub(began.elapsed());
+        // One that has lost the store only just now still looks fresh.
+        let answer = match copy {
+            StoreCopy::Fresh => server.wait(Some(wait.revision), left()).await.ok(),
+            StoreCopy::Stale | StoreCopy::Unread => None,
+        };
+        match answer {
+            Some(answer) => {
+                let absent = std::mem::replace(&mut wait, answer).absent;
+                wait.absent.retain(|it| absent.contains(it));
+            }
+            None => wait_by_status(&server, &mut wait, left()).await?,
         }
     }
     if !wait.stragglers.is_empty() && is_unsaved(&client, wait.revision, patience).await {

@@ -2,7 +2,7 @@
 
 use meshgate_model::dns;
 use meshgate_proxy::{
-    dns_message::{GuestQuery, code_of_response},
+    dns_message::{GuestQuery, take_response},
     packets,
 };
 use meshgate_schema::Message;
@@ -36,7 +36,7 @@ pub fn query(bytes: &[u8]) {
     let sent = query.for_forwarder(limit);
     // A header, the longest question, and an OPT record without options.
     assert!(sent.to_vec().is_ok_and(|it| it.len() <= 12 + 259 + 11));
-    code_of_response(&sent, bytes);
+    take_response(&sent, bytes.to_vec());
 }
 
 pub fn frame(bytes: &[u8]) {

@@ -16,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Transport, message::code_of_response, read_framed, write_framed};
+use super::{Transport, message::take_response, read_framed, write_framed};
 use crate::servers::Servers;
 
 /// When the next forwarder is asked as well.
@@ -80,10 +80,7 @@ async fn ask(
         stream.set_zero_linger()?;
         write_framed(&mut stream, &bytes).await?;
         let response = read_framed(&mut stream, u16::MAX).await?;
-        return Ok((
-            code_of_response(query, &response).ok_or(io::ErrorKind::InvalidData)?,
-            response,
-        ));
+        return Ok(take_response(query, response).ok_or(io::ErrorKind::InvalidData)?);
     }
     let any: IpAddr = match forwarder {
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
@@ -95,8 +92,8 @@ async fn ask(
     loop {
         let mut response = Vec::with_capacity(DATAGRAM_BYTES);
         socket.recv_buf(&mut response).await?;
-        if let Some(code) = code_of_response(query, &response) {
-            return Ok((code, response));
+        if let Some(taken) = take_response(query, response) {
+            return Ok(taken);
         }
     }
 }

@@ -146,14 +146,23 @@ impl GuestQuery {
     }
 }
 
-/// The code of a forwarder's response, if it is one to `sent`. Its records are not read.
-pub fn code_of_response(sent: &Message, bytes: &[u8]) -> Option<ResponseCode> {
-    let mut decoder = BinDecoder::new(bytes);
+/// A forwarder's response with its code, if it is one to `sent`. Its records are not read.
+pub fn take_response(sent: &Message, bytes: Vec<u8>) -> Option<(ResponseCode, Vec<u8>)> {
+    use ResponseCode::{FormErr, NotImp, Refused, ServFail};
+    let mut decoder = BinDecoder::new(&bytes);
     let Header { metadata, counts } = Header::read(&mut decoder).ok()?;
-    let is_ours = metadata.id == sent.metadata.id && metadata.message_type == MessageType::Response;
-    let is_same =
-        counts.queries == 1 && Query::read(&mut decoder).ok().as_ref() == sent.queries.first();
-    (is_ours && is_same).then_some(metadata.response_code)
+    let (code, question) = (metadata.response_code, sent.queries.first());
+    match counts.queries {
+        _ if metadata.id != sent.metadata.id || metadata.message_type != MessageType::Response => {
+            None
+        }
+        1 => (Query::read(&mut decoder).ok().as_ref() == question).then_some((code, bytes)),
+        // One that knows no EDNS says so by a bare header, which a guest would not take.
+        0 if matches!(code, FormErr | NotImp | Refused | ServFail) => {
+            Some((code, response(&sent.metadata, question, None, code).to_vec().ok()?))
+        }
+        _ => None,
+    }
 }
 
 fn response(
@@ -175,4 +184,24 @@ fn edns_like(asked: &Edns, udp_limit: u16) -> Edns {
     let mut edns = Edns::new();
     edns.set_max_payload(udp_limit).set_dnssec_ok(asked.flags().dnssec_ok);
     edns
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_without_a_question_counts_only_as_an_error_and_gets_the_question() {
+        let mut sent = Message::query();
+        sent.add_query(Query::query(Name::root(), RecordType::NS));
+        let bare = |code| {
+            take_response(&sent, response(&sent.metadata, None, None, code).to_vec().unwrap())
+        };
+        let (code, bytes) = bare(ResponseCode::FormErr).unwrap();
+        assert_eq!(
+            (code, &Message::from_vec(&bytes).unwrap().queries),
+            (ResponseCode::FormErr, &sent.queries)
+        );
+        assert_eq!([ResponseCode::NoError, ResponseCode::NXDomain].map(bare), [None, None]);
+    }
 }

@@ -29,7 +29,7 @@ pub fn of_server(pool: &Backend, check: &Check, server: &Server) -> String {
     let offered = all.iter().filter(|&&it| it != Alpn::Http2 || all.len() == 1);
     let values = [
         ("check-alpn", Vec::from_iter(offered.map(|it| it.word())).join(",")),
-        ("check-sni", server_name_of(check).unwrap_or_default().into()),
+        ("check-sni", server_name_of(pool, check).unwrap_or_default().into()),
     ];
     for (name, value) in values.into_iter().filter(|it| !it.1.is_empty()) {
         options += &format!(" {name} {}", text::word(&value));
@@ -37,8 +37,12 @@ pub fn of_server(pool: &Backend, check: &Check, server: &Server) -> String {
     options
 }
 
-/// The monitor's `domain_name` without its port, unless that is an address.
-fn server_name_of(check: &Check) -> Option<&str> {
+/// The monitor's `domain_name` without its port, unless that is an address. With an authority HAProxy would demand
+/// a certificate for that name, which Octavia does not.
+fn server_name_of<'a>(pool: &Backend, check: &'a Check) -> Option<&'a str> {
+    if pool.tls.as_ref().is_some_and(|it| it.authorities.is_some()) {
+        return None;
+    }
     let name = check.http.as_ref()?.host.as_ref()?.split(':').next()?;
     (!name.starts_with('[') && name.parse::<IpAddr>().is_err()).then_some(name)
 }

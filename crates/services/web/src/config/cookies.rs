@@ -22,7 +22,7 @@ impl Draft<'_> {
         let Some((name, pattern)) = application_cookie(pool) else { return false };
         // It has the attributes of the application's, so that it is sent as far, and for as long.
         let attributes = format!(
-            r#"'res.hdrs,regsub("(?s).*\n(?i:set-cookie): *{pattern}=[^;\r]*([^\r]*).*",\1)'"#
+            r#"'res.hdrs,regsub("(?sm)\A(?:.*^(?i:set-cookie): *{pattern}=[^;\r]*([^\r]*))?.*",\1)'"#
         );
         let is_set = format!("{{ res.cook_cnt({name}) gt 0 }}");
         self.line(format_args!(

@@ -298,7 +298,8 @@ fn a_cipher_with_dhe_is_spoken_but_not_preferred() {
         let tls = Tls { ciphers, ..tls(&rig, &["rsa"]) };
         rig.frontend().tls = Some(Termination { tls, ..Termination::default() });
         rig.serve();
-        let said = rig.sh(&format!("openssl s_client -connect {PROXY}:80 </dev/null"));
+        let said = rig
+            .sh(&format!("openssl s_client -connect {PROXY}:80 -cipher {slow}:{fast} </dev/null"));
         assert!(said.contains(&format!("Cipher is {chosen}")), "{said}");
     }
 }

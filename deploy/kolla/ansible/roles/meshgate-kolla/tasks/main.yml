@@ -17,6 +17,10 @@
       advice: Kolla's etcd has the ports of Meshgate's store. Give them different machines.
     - holds: "{{ not ('meshgate_gateways' in group_names and 'meshgate_hosts' in group_names) }}"
       advice: No machine can be in both meshgate_gateways and meshgate_hosts.
+    - holds: "{{ groups.meshgate_gateways | length > 0 }}"
+      advice: List the gateways in the group meshgate_gateways.
+    - holds: "{{ not ('meshgate_gateways' in group_names and 'loadbalancer' in group_names and kolla_external_vip_address != kolla_internal_vip_address) }}"
+      advice: A gateway drops guests' calls to its own addresses, and so to the external VIP. Take it out of the group loadbalancer.
     - holds: "{{ nova_libvirt_extra_volumes | default([]) | select('match', '/etc/libvirt/hooks:') | list != [] }}"
       advice: Without libvirt's hook no VM boots. Give nova_libvirt_extra_volumes the volumes in deploy/kolla/globals.yml.
 
