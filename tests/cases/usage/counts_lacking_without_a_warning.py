@@ -33,6 +33,23 @@ def rebooted():
     ] * 2 and not warnings, f"of {sent} bytes sent before the reboot, the ledgers have {billed}; warnings: {warnings}"
 
 
+def fast_after_reboot():
+    """A new VM's host is rebooted cleanly, and its saved counts seem two years old. In the control they do not."""
+    lab = services.Lab(hosts=1, flags={"api": "--usage-interval-s 3600"})
+    cloud, node = lab.cloud, lab.cloud.nodes["h0"]
+    since = lab.usage()["counted_since"]
+    red = lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h0")
+    sent = services.send(red)[0]
+    cloud.stop("h0")
+    copy = f"{node.disk}/data/meters-1.table"
+    services.sh(f"cp {node.memory}/runtime/meters.table {copy}; touch -d '{0 if rig.CONTROL else 2} years ago' {copy}")
+    cloud.reboot("h0").end()
+    lab.well("h0")
+    services.wait_for(lambda: lab.bill(red.port)[0] == sent, 20, 1)
+    billed, now = lab.bill(red.port)[0], lab.usage()["counted_since"]
+    return (billed, now) != (sent, since), f"{billed} of {sent} bytes are billed; counted_since was {since}, and is {now}"
+
+
 def imported():
     """An imported VM is deleted before the next reading. In the control there is one in between."""
     lab = imports.Lab()
@@ -105,4 +122,4 @@ def unknown_host():
     return billed != sent and not warnings, f"of {sent} bytes that server's bill has {billed}; warnings: {warnings}"
 
 
-play(rebooted, imported, early_bill, unknown_host)
+play(rebooted, fast_after_reboot, imported, early_bill, unknown_host)

@@ -242,11 +242,22 @@ fn write_files(
     folder.write(OPENRC_FILE, &openrc, PRIVATE)
 }
 
+/// An API server that starts has answered by then.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+
 /// What `meshgate init` does, as soon as the store has started.
 async fn found_store(folder: &Folder) -> Result<()> {
     let api = crate::Connection::of(&folder.path).client()?;
     let request = Request::post("/meshgate/v1/init", &serde_json::json!({}));
+    if api.settle(0, &request, FIRST_PATIENCE).await.into_result().is_ok() {
+        return Ok(());
+    }
+    if api.status().await.is_err() {
+        tell!(
+            "No API server answers yet. If one has failed, `journalctl -u meshgate-api` says why."
+        );
+    }
     let outcome = api.settle(0, &request, Duration::from_mins(DEFAULT_MINUTES.into())).await;
-    let advice = "the store has not started; see its log (`journalctl -u meshgate-store`), and run this again";
+    let advice = "the store or the API servers have not started; see their logs (`journalctl -u meshgate-store -u meshgate-api`), and run this again";
     outcome.into_result().map(drop).context(advice)
 }

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use meshgate_issuer::{Failure, JoinRequest, Kind, OwnAddress, Role, Settings, Token};
-use meshgate_pki::Credentials;
+use meshgate_pki::{Credentials, Peer};
 use meshgate_telemetry::tell;
 
 use super::folder::{Folder, public_keys};
@@ -134,7 +134,9 @@ fn has_joined(
         role.name(),
         folder.path.join(other.name()).display()
     );
-    let turn = load(&role.credentials()).map(|it| it.retirements());
+    // A machine that was cloned or renamed has another name's.
+    let own = load(&role.credentials()).filter(|it| it.holder() == Some(&Peer::Agent(name.into())));
+    let turn = own.map(|it| it.retirements());
     Ok(turn.as_ref() == token.grant.names.get(name))
 }
 

@@ -65,8 +65,14 @@ impl Services {
             run("systemctl", &[&[verb], &units[..]].concat())?;
         }
         if are_new && roles.contains(&Role::Host) {
-            // libvirt finds its hooks only when it starts. A pattern may match no unit.
-            run("systemctl", &["try-restart", "[l]ibvirtd.service", "[v]irtqemud.service"])?;
+            // libvirt finds its hooks only when it starts, and the others their address. A pattern may match no unit.
+            let units = [
+                "[l]ibvirtd.service",
+                "[v]irtqemud.service",
+                "[m]eshgate-proxy.service",
+                "[m]eshgate-web.service",
+            ];
+            run("systemctl", &[&["try-restart"], &units[..]].concat())?;
         }
         Ok(())
     }

@@ -1,17 +1,21 @@
 //! `meshgate evacuate`.
 
-use std::time::{Duration, Instant};
+mod moving;
+
+use std::collections::HashSet;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use meshgate_client::{Client, Error, Request, StatusCode};
-use meshgate_model::{HostRole, Revision};
+use meshgate_client::{Client, Port, Request};
+use meshgate_model::HostRole;
 use meshgate_wire::operator::{Agent, Hosts};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 use uuid::Uuid;
 
+use self::moving::Mover;
 use super::Connection;
 use super::output::{Output, count, table};
 use super::servers::best_first;
@@ -28,8 +32,6 @@ Examples:
   meshgate evacuate 'rack12-*' --to 'rack13-*,rack14-*'
   meshgate evacuate --rack 2 --dry-run";
 
-/// Promise 1: by then every connected host has the prepared binding.
-const PREPARE_PATIENCE: Duration = Duration::from_secs(3);
 const BAR: &str = "{bar:40} {pos}/{len} ports, {elapsed} (about {eta} left)";
 
 #[derive(clap::Args)]
@@ -72,6 +74,20 @@ struct Move {
     /// Whether the port is Nova's.
     nova: bool,
     error: Option<String>,
+    /// The port's `revision_number`, when it was last seen.
+    #[serde(skip)]
+    revision: u64,
+    /// Somebody else has deleted the port, or taken it from that host.
+    #[serde(skip)]
+    has_left: bool,
+}
+
+impl Move {
+    fn new(port: Port, to: String) -> Self {
+        let (from, nova) = (port.host().unwrap_or_default().to_owned(), port.is_novas());
+        let Port { id, name, revision_number: revision, .. } = port;
+        Self { port: id, name, from, to, nova, error: None, revision, has_left: false }
+    }
 }
 
 struct Plan {
@@ -91,8 +107,9 @@ pub async fn run(args: Args) -> Result<bool> {
     let novas = moves.iter().filter(|one| one.nova).count();
     ensure!(args.force || novas == 0, "nothing was moved: {}", refusal(novas));
     let bar = ProgressBar::new(moves.len() as u64).with_style(ProgressStyle::with_template(BAR)?);
+    let mover = Mover { client: &client, targets: &targets, takes_novas: args.force };
     let carry_out = async |one: &mut Move| {
-        one.error = migrate(&client, one, &targets).await.err().map(|error| format!("{error:#}"));
+        one.error = mover.carry_out(one).await.err().map(|error| format!("{error:#}"));
         bar.inc(1);
     };
     for one in &mut moves {
@@ -102,6 +119,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let begun = stream::iter(&mut moves).take_until(interruption()?);
     begun.for_each_concurrent(usize::from(args.parallel), carry_out).await;
     bar.finish_and_clear();
+    moves.retain(|one| !one.has_left);
     moves.extend(incoming(&client, &sources).await?);
     let failed: Vec<_> = moves.iter().filter(|one| one.error.is_some()).collect();
     args.output.print(&moves, |moves| {
@@ -132,8 +150,7 @@ async fn incoming(client: &Client, hosts: &[Agent]) -> Result<Vec<Move>> {
         let (port, to) = (client.port(prepared.port).await?, host.name.clone());
         let error =
             Some(format!("it is prepared to move to {to}; finish that, or delete that binding"));
-        let (from, nova) = (port.host().unwrap_or_default().to_owned(), port.is_novas());
-        moves.push(Move { port: port.id, name: port.name, from, to, nova, error });
+        moves.push(Move { error, ..Move::new(port, to) });
     }
     Ok(moves)
 }
@@ -168,29 +185,30 @@ async fn plan(client: &Client, args: &Args) -> Result<Plan> {
         .retain(|target| target.connected && sources.iter().all(|source| source.id != target.id));
     ensure!(!targets.is_empty(), "no other host is connected, so there is nowhere to move to");
 
-    let (mut moves, mut turns) = (Vec::new(), targets.iter().cycle());
+    let (mut moves, mut turns, mut subports) = (Vec::new(), targets.iter().cycle(), None);
     for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
         if ports.iter().any(|it| it.is_proxy()) {
             eprintln!("{0} keeps its proxies until `meshgate proxies 0 {0}`.", source.name);
         }
-        moves.extend(
-            ports
-                .into_iter()
-                .filter(|it| !it.is_subport() && !it.is_hardware() && !it.is_proxy())
-                .zip(&mut turns)
-                .map(|(port, target)| Move {
-                    port: port.id,
-                    nova: port.is_novas(),
-                    name: port.name,
-                    from: source.name.clone(),
-                    to: target.name.clone(),
-                    error: None,
-                }),
-        );
+        if subports.is_none() && ports.iter().any(Port::is_subport) {
+            subports = Some(subports_of_trunks(client).await?);
+        }
+        let is_subport = |it: &Port| subports.as_ref().is_some_and(|all| all.contains(&it.id));
+        let own =
+            ports.into_iter().filter(|it| !is_subport(it) && !it.is_hardware() && !it.is_proxy());
+        moves
+            .extend(own.zip(&mut turns).map(|(port, target)| Move::new(port, target.name.clone())));
     }
     let targets = targets.iter().map(|it| it.name.clone()).collect();
     Ok(Plan { sources: sources.into_iter().cloned().collect(), targets, moves })
+}
+
+async fn subports_of_trunks(client: &Client) -> Result<HashSet<Uuid>> {
+    let trunks: Vec<serde_json::Value> =
+        client.call(Request::get("/v2.0/trunks?fields=sub_ports")).await?.field("trunks")?;
+    let all = trunks.iter().filter_map(|it| it["sub_ports"].as_array()).flatten();
+    Ok(all.filter_map(|it| it["port_id"].as_str()?.parse().ok()).collect())
 }
 
 fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent>> {
@@ -205,39 +223,8 @@ fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent
     Ok(hosts.iter().filter(|host| patterns.iter().any(|pattern| matches(pattern, host))).collect())
 }
 
-/// A host may be unable to take the port, for lack of its physical network. The next one is then tried.
-async fn prepare(client: &Client, one: &mut Move, targets: &[String]) -> Result<Option<Revision>> {
-    let first = targets.iter().position(|it| *it == one.to).unwrap_or_default();
-    let mut others = targets[first + 1..].iter().chain(&targets[..first]);
-    loop {
-        let conflict = match client.prepare_binding(one.port, &one.to).await {
-            Err(error @ Error::Refused { status: StatusCode::CONFLICT, .. }) => error,
-            reply => return Ok(reply?.stamp.map(|stamp| stamp.revision)),
-        };
-        let listed: serde_json::Value = client
-            .call(Request::get(format!("/v2.0/ports/{}/bindings", one.port)))
-            .await?
-            .json()?;
-        let mut bindings = listed["bindings"].as_array().into_iter().flatten();
-        match (bindings.find(|it| it["host"] != one.from), others.next()) {
-            // An interrupted run has prepared it.
-            (Some(binding), _) if binding["host"] == one.to => return Ok(None),
-            (None, Some(next)) => one.to.clone_from(next),
-            _ => return Err(conflict.into()),
-        }
-    }
-}
-
-async fn migrate(client: &Client, one: &mut Move, targets: &[String]) -> Result<()> {
-    client.wait(prepare(client, one, targets).await?, PREPARE_PATIENCE).await?;
-    let Move { port, from, to, .. } = one;
-    client.activate_binding(*port, to).await?;
-    client.delete_binding(*port, from).await.context("moved, but its old binding remains")?;
-    Ok(())
-}
-
 fn listing<'a>(moves: impl Iterator<Item = &'a Move>) -> String {
-    let rows = moves.map(|Move { port, name, from, to, nova, error }| {
+    let rows = moves.map(|Move { port, name, from, to, nova, error, .. }| {
         [
             port.to_string(),
             name.clone(),

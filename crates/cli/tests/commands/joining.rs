@@ -128,6 +128,17 @@ fn a_join_whose_answer_was_lost_can_be_repeated() {
 }
 
 #[test]
+fn a_renamed_machine_joins_by_its_new_name() {
+    let (founder, host) = (Machine::founder(), Machine::new());
+    host.join(&founder.token("host-0")).expect(0, &[]);
+    eventually("it is retired", || founder.run("retire host-0").code == Some(0));
+    fs::write(host.path("meshgate.env"), host.read("meshgate.env").replace("=host-0", "=host-7"))
+        .unwrap();
+    host.join(&founder.token("host-7")).expect(0, &["host-7 has joined, at"]);
+    founder.run("fleet").expect(0, &["host-7"]);
+}
+
+#[test]
 fn a_machine_gives_its_token_to_no_other_clouds_issuer() {
     let (mut founder, host) = (Machine::founder(), Machine::new());
     let token = founder.token("host-0");

@@ -21,6 +21,8 @@ pub struct Port {
     #[serde(default)]
     pub device_owner: String,
     pub fixed_ips: Vec<FixedIp>,
+    #[serde(default)]
+    pub revision_number: u64,
     #[serde(rename = "binding:host_id", default)]
     host: Option<String>,
     #[serde(rename = "binding:vnic_type", default)]
@@ -55,7 +57,7 @@ impl Port {
         self.vnic_type.as_deref().is_some_and(|it| it != "normal")
     }
 
-    /// Whether it moves with a trunk's parent.
+    /// Whether it says that it moves with a trunk's parent, as any port may.
     pub fn is_subport(&self) -> bool {
         self.device_owner == "trunk:subport"
     }
@@ -97,15 +99,30 @@ impl Client {
     }
 
     /// Makes an inactive binding, so that `host` loads the tenant and copies the port's flows.
-    pub async fn prepare_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
-        let body = json!({"binding": {"host": host}});
-        self.call(Request::post(format!("/v2.0/ports/{port}/bindings"), &body)).await
+    /// With `if_revision`, it is refused if the port has changed since that.
+    pub async fn prepare_binding(
+        &self,
+        port: Uuid,
+        host: &str,
+        if_revision: Option<u64>,
+    ) -> Result<Reply, Error> {
+        let request = Request::post(
+            format!("/v2.0/ports/{port}/bindings"),
+            &json!({"binding": {"host": host}}),
+        );
+        self.call(Request { if_revision, ..request }).await
     }
 
     /// Moves the port to the host of a prepared binding.
-    pub async fn activate_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
-        self.call(Request::put(format!("/v2.0/ports/{port}/bindings/{host}/activate"), &json!({})))
-            .await
+    pub async fn activate_binding(
+        &self,
+        port: Uuid,
+        host: &str,
+        if_revision: Option<u64>,
+    ) -> Result<Reply, Error> {
+        let request =
+            Request::put(format!("/v2.0/ports/{port}/bindings/{host}/activate"), &json!({}));
+        self.call(Request { if_revision, ..request }).await
     }
 
     /// Removes the binding that a move left behind.

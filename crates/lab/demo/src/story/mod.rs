@@ -147,12 +147,12 @@ async fn migrate(cluster: &Cluster, vm: &Vm, mut connection: Connection) -> Resu
     let before = timeout(TIMEOUT, connection.greet()).await??;
     let host = cluster.layout().place(Role::Host.at(3)).context("no such host")?;
     let (admin, name, began) = (cluster.admin(), host.id.to_string(), Instant::now());
-    settle(cluster, &admin.prepare_binding(vm.port.id, &name).await?).await?;
+    settle(cluster, &admin.prepare_binding(vm.port.id, &name, None).await?).await?;
     vm.guest.attach(host.edge()).await?;
     took("a prepared binding loads the tenant on host-3", began);
 
     let began = Instant::now();
-    admin.activate_binding(vm.port.id, &name).await?;
+    admin.activate_binding(vm.port.id, &name, None).await?;
     vm.guest.resume_on(&name, host.edge());
     let after = timeout(TIMEOUT, connection.greet()).await.context("the connection broke")??;
     took("the binding is activated, and the same connection answers again", began);

@@ -5,7 +5,7 @@
 use anyhow::Result;
 use jiff::Timestamp;
 use meshgate_model::HostId;
-use meshgate_wire::ledger::{Continuity, Gap, GapKind};
+use meshgate_wire::ledger::{Continuity, Gap, GapKind, Meter};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{
@@ -42,6 +42,39 @@ impl Enrolment {
 pub struct Heard {
     pub host: Enrolment,
     pub continuity: Option<Continuity>,
+}
+
+/// A meter's id is its table's and its birth in microseconds, which is less than this.
+const MAX_BIRTH_US: u64 = 1 << 52;
+
+/// A rebooted host dates its saved meters by its time of day, which may be wrong. They would then seem older than the
+/// ledger, and not be billed. But one of a table that has been read began after that reading, or is known already.
+pub fn bound_ages(
+    db: &Connection,
+    heard: &Heard,
+    meters: &mut [Meter],
+    now: Timestamp,
+) -> Result<()> {
+    let mut find =
+        db.prepare_cached(&format!("SELECT at, table_id FROM readings WHERE {SAME_HOST}"))?;
+    let last: Option<(i64, Option<i64>)> =
+        find.query_row(heard.host.key(), |row| row.try_into()).optional()?;
+    let (Some((read, Some(known))), Some(continuity)) = (last, &heard.continuity) else {
+        return Ok(());
+    };
+    let known = known.cast_unsigned();
+    if known == continuity.table {
+        return Ok(());
+    }
+    let whole = continuity.saved.as_deref().unwrap_or_default();
+    let later = &whole[..whole.iter().position(|&it| it == known).unwrap_or(0)];
+    let most_ms = (now.as_millisecond() - 1_000 * (read + 1)).max(0).cast_unsigned();
+    for meter in meters {
+        if later.iter().chain([&known]).any(|&table| meter.id.wrapping_sub(table) < MAX_BIRTH_US) {
+            meter.age_ms = meter.age_ms.min(most_ms);
+        }
+    }
+    Ok(())
 }
 
 /// The hosts were read between `began` and `ended`, and should be every `interval_s`.

@@ -242,9 +242,11 @@ impl Ledger {
         let mut answers = self.links.survey(known, &Query::Meters { idle_s }).await;
         answers.extend(self.links.survey(others, &Query::Meters { idle_s: None }).await);
         let (mut readings, mut meters, took) = (Vec::new(), Vec::new(), began.elapsed());
+        let mut places = Vec::new();
         for (host, answer) in answers {
             if let Some(Answer::Meters { meters: more, continuity }) = answer {
                 readings.push(gaps::Heard { host: hosts[&host].clone(), continuity });
+                places.push(meters.len()..meters.len() + more.len());
                 meters.extend(more);
             }
         }
@@ -283,6 +285,9 @@ impl Ledger {
         let hosts_time =
             median_time(&readings, view.hosts().filter(|it| it.1.role == HostRole::Host).count());
         let save = move |db: &_| {
+            for (heard, place) in readings.iter().zip(places) {
+                gaps::bound_ages(db, heard, &mut meters[place], now)?;
+            }
             let time = usage::add(db, meters, at, took)?;
             if let Some(unix_ms) = hosts_time {
                 usage::compare_with_hosts(db, now, unix_ms - now.as_millisecond())?;

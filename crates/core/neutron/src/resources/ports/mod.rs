@@ -223,6 +223,10 @@ fn assign_device(port: &mut Port, fields: Fields<'_>) -> Result<()> {
         port.detail_mut().server = port.device_id.parse().ok();
     }
     fields.assign("device_owner", &mut port.device_owner, Field::text)?;
+    // Operators' tools leave such a port on its host.
+    if fields.optional("device_owner", Field::str)? == Some("Octavia:proxy") {
+        return Err(Error::invalid("device_owner", "Only a load balancer's proxies have that"));
+    }
     if port.object.router.is_none() && port.device_owner.starts_with("network:router") {
         return Err(Error::invalid("device_owner", "Use add_router_interface to give it a router"));
     }
