@@ -154,8 +154,12 @@ fn create(
         // Octavia names a port that it has made after its load balancer, and deletes the two together.
         Kind::Balancer => {
             let balancer: Balancer = edit.copy(id)?;
-            let owns_port =
-                edit.copy::<Port>(balancer.object.port)?.common.name.ends_with(&uuid.to_string());
+            let owns_port = balancer.public_vip.is_some()
+                || edit
+                    .copy::<Port>(balancer.object.port)?
+                    .common
+                    .name
+                    .ends_with(&uuid.to_string());
             edit.put(id, Balancer { owns_port, ..balancer });
         }
         _ => {}
