@@ -16,6 +16,10 @@ const MAX_NAMED: usize = 10;
 pub(super) fn require_no_loss(edit: &Edit<'_>) -> Result<()> {
     let is_unused_default = |(_, old): &(Id, Option<&Resource>)| matches!(old, Some(Resource::Group(it)) if it.is_default && it.common.imported.is_none() && it.common.revision == 1);
     let unused_default = edit.written().find(is_unused_default).map(|it| it.0);
+    // The parts of a public VIP go only with their load balancer.
+    let is_hidden =
+        |old: Option<&Resource>| old.and_then(Resource::common).is_some_and(|it| it.is_balancers);
+    let hidden = Vec::from_iter(edit.written().filter(|it| is_hidden(it.1)).map(|it| it.0));
     let describe = |(id, old): (Id, Option<&Resource>)| {
         let (old, own) = (old?, edit.object_ref(id));
         let (title, object) = match old {
@@ -26,6 +30,8 @@ pub(super) fn require_no_loss(edit: &Edit<'_>) -> Result<()> {
             // It has an address, and follows whichever port has that.
             Resource::Member(_) if edit.resource(id).is_some() => return None,
             Resource::Port(it) if it.object.proxy().is_some() => return None,
+            _ if hidden.contains(&id) => return None,
+            Resource::Port(it) if hidden.contains(&it.object.network) => return None,
             Resource::FloatingCopy(it) => ("Floating IP", it.source),
             _ if old.common()?.imported.is_some() => return None,
             _ => (COLLECTIONS.iter().find(|it| it.kind == old.kind())?.title, own),
