@@ -114,3 +114,27 @@ fn a_copy_ahead_that_is_cut_short_is_not_begun_again() {
     it.world.wait(2_000);
     assert!(closed.iter().all(|connection| !it.world.server_speaks(connection)));
 }
+
+#[test]
+fn the_old_host_drops_the_flows_although_the_new_one_restarts_before_the_activation() {
+    let left_behind = |restarts: bool| {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let open = world.connect(vm, SERVER, TCP).unwrap();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.cloud.runs_on.insert(vm, 1);
+        world.send_rarp(vm);
+        world.hosts[0].hypervisor.end(vm);
+        assert!(world.works(&open));
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(700_000);
+        assert!(world.works(&open));
+        world.hosts[0].host.as_ref().unwrap().flows(vm, 0, world.now).total
+    };
+    assert_eq!(left_behind(false), 0);
+    let flows = left_behind(true);
+    meshgate_testkit::expect_failure("a-move-leaves-its-flows-behind", || assert_eq!(flows, 0));
+}

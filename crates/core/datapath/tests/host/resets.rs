@@ -190,3 +190,28 @@ fn a_port_sends_a_thousand_resets_a_second_and_takes_none_from_another() {
     let segment = stray(&mut world, quiet);
     assert!(is_reset(&mut world, quiet.into(), &segment));
 }
+
+#[test]
+fn a_connection_that_the_rules_admit_goes_on_when_its_port_gets_port_security() {
+    let (mut world, [server, client]) = network([0, 1]);
+    world.edit(|cloud| cloud.port(server).port_security = false);
+    let open = world.connect(client, "10.0.0.5:80", TCP).unwrap();
+    world.edit(|cloud| cloud.port(server).port_security = true);
+    let goes_on = world.works(&open);
+    meshgate_testkit::expect_failure("turning-port-security-on-resets-connections", || {
+        assert!(goes_on);
+    });
+}
+
+#[test]
+fn a_connection_whose_nat_ports_are_gone_for_good_is_reset() {
+    let (mut world, [vm, _]) = network([0, 1]);
+    let open = world.connect(vm, SERVER, TCP).unwrap();
+    let others = world.cloud.grant(64, meshgate_model::RangeState::Active);
+    world.edit(|cloud| cloud.detail(vm).ranges = vec![others]);
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+    let is_reset = is_reset(&mut world, vm.into(), &open.request);
+    meshgate_testkit::expect_failure("a-connection-without-its-nat-ports-hangs", || {
+        assert!(is_reset);
+    });
+}
