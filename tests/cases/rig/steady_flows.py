@@ -123,3 +123,12 @@ def guest_of(lab, project, last, host):
 def metric(cloud, agent, name):
     lines = cloud.health(agent, 3, "/metrics")[1].splitlines()
     return sum(float(it.split()[-1]) for it in lines if name in it and not it.startswith("#"))
+
+
+def outlives(lab, rule, flow, watch=10):
+    """Deletes the rule that admits a flow. For how many seconds after the answer did the flow still pass?"""
+    lab.delete("security_group_rule", rule)
+    deleted = now()
+    wait_for(lambda: now() - flow.last() > 2 and now() > deleted + 3.5, watch)
+    time.sleep(0.2)
+    return round(max(0, flow.last() - deleted), 2)
