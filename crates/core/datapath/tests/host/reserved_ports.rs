@@ -73,6 +73,8 @@ fn tcp_takes_the_reserved_ports_in_turn_and_leaves_the_turn_of_the_others_alone(
             all.push(public_port(&connection));
         }
         world.wait(2_000);
+        // No port is passed over for its last connection's numbers.
+        world.first_number += 1 << 24;
     }
     for (all, size) in seen.iter().zip([8, 64]) {
         assert!(all.windows(2).all(|it| (it[0] + 1) % size == it[1] % size), "{all:?}");
