@@ -1,12 +1,13 @@
 //! The store goes on without a member: on the operator's word, or beside an empty replacement.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use meshgate_store::Feed;
 use rustix::process::Signal;
 
-use crate::damage::database;
+use crate::damage::{database, first_segment, places};
 use crate::members::{Members, eventually};
 use crate::writer::Writer;
 
@@ -142,6 +143,52 @@ async fn a_member_that_was_given_up_keeps_the_writes_that_a_false_word_has_lost(
 }
 
 #[tokio::test]
+async fn what_a_reader_has_seen_before_its_restart_forbids_the_word() {
+    let (mut members, mut writer) = with_the_word_in_advance(3).await;
+    members.env.clear();
+    members.copy_disk(A);
+    members.power_off(B);
+    writer.save(3).await;
+    let mut seen = None;
+    eventually("a read", async || seen.insert(writer.store.revision().await).is_ok()).await;
+    [A, C].into_iter().for_each(|it| members.power_off(it));
+    members.put_copy_back(A);
+    [A, B].into_iter().for_each(|it| members.start(it));
+    let _feed = members.client().await.follow_as_witness(seen.unwrap().unwrap());
+    members.says(A, LACKS_WRITES).await;
+}
+
+#[tokio::test]
+async fn nobody_is_given_up_beside_a_log_with_a_bad_block() {
+    let (mut members, mut writer) = with_the_word_in_advance(3).await;
+    members.power_off(B);
+    writer.record_bytes = 5_000;
+    writer.save(5).await;
+    let is_applied = async || !places(&database(&members, A), &[1; 5_000]).is_empty();
+    eventually("A's database has one of those", is_applied).await;
+    // etcd saves its database in batches, one after the other.
+    let next = meshgate_model::Transaction {
+        globals: vec![("a later batch".into(), Some(vec![2]))],
+        ..Default::default()
+    };
+    eventually("and a later batch", async || {
+        writer.store.commit(&next).await;
+        !places(&database(&members, A), b"a later batch").is_empty()
+    })
+    .await;
+    [A, C].into_iter().for_each(|it| members.power_off(it));
+    let log = first_segment(&members, A);
+    let at = places(&log, &[1; 5_000])[0] as u64;
+    fs::File::options().write(true).open(log).unwrap().write_all_at(&[0; 4096], at).unwrap();
+    [A, B].into_iter().for_each(|it| members.start(it));
+    members.says(B, "the log of m0 has lost its end").await;
+    eventually("the word is refused", async || give_up(&members, C, B).contains("too few")).await;
+    members.start(C);
+    writer.save(1).await;
+    writer.check().await;
+}
+
+#[tokio::test]
 async fn a_member_whose_database_is_ruined_is_given_up_although_its_log_is_the_longest() {
     let (mut members, mut writer) = with_the_word_in_advance(3).await;
     let end_of_the_log = vec![0xa5; 64];
@@ -156,7 +203,7 @@ async fn a_member_whose_database_is_ruined_is_given_up_although_its_log_is_the_l
         others().for_each(|it| members.signal(it, Signal::STOP));
         store.commit(&write).await;
         let log = fs::read_dir(members.path(&format!("data-{leader}/etcd/member/wal"))).unwrap();
-        if log.flatten().any(|it| !crate::damage::places(&it.path(), &end_of_the_log).is_empty()) {
+        if log.flatten().any(|it| !places(&it.path(), &end_of_the_log).is_empty()) {
             break leader;
         }
         others().for_each(|it| members.signal(it, Signal::CONT));

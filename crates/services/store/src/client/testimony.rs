@@ -62,8 +62,8 @@ pub(crate) struct Testimony {
     pub witnessed: Witnessed,
 }
 
-/// Each member has a loop of its own, so that a silent one delays no other.
-pub(super) async fn testify(client: &Client) -> Infallible {
+/// Each member has a loop of its own, so that a silent one delays no other. An earlier run of this process had `seen` so much.
+pub(super) async fn testify(client: &Client, seen: Revision) -> Infallible {
     let keep_telling = async |member: &String| {
         loop {
             sleep(PAUSE).await;
@@ -73,6 +73,7 @@ pub(super) async fn testify(client: &Client) -> Infallible {
             let revision = *client.followed.lock();
             let raft_term = client.raft_term.load(Ordering::Relaxed);
             let mut witnessed = Witnessed { revision, raft_term, agent: None };
+            witnessed.add(Witnessed { revision: seen, ..Witnessed::default() });
             client.hearsay.lock().iter().for_each(|(it, _)| _ = witnessed.add(it.clone()));
             if witnessed.revision > Revision::ZERO {
                 let testimony = Testimony { prefix: client.prefix.clone(), witnessed };

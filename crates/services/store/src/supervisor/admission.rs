@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::advice;
 use super::decision::{
-    Decision, Hearing, Report, Situation, Stage, WentOn, absentees, decide, founding_token,
+    Decision, Ends, Hearing, Report, Situation, Stage, WentOn, absentees, decide, founding_token,
     lacks_a_log, without,
 };
 use super::epochs::enlist_running;
@@ -195,9 +195,15 @@ async fn claim(
         return Err("waiting for the members' reports to settle".into());
     }
     if decision == Decision::Start {
-        let from = now.reports.iter().flatten().filter_map(|it| it.disk.log_end()).max();
+        let from = now
+            .reports
+            .iter()
+            .flatten()
+            .filter_map(|it| it.disk.log_end())
+            .max()
+            .unwrap_or_default();
         let note = |went_on: &mut WentOn| {
-            given_up.iter().for_each(|&it| went_on[it] = went_on[it].into_iter().chain(from).min())
+            given_up.iter().for_each(|&it| went_on[it] = Some(Ends::with(went_on[it], from)))
         };
         let noted = supervisor.data.lock().change_went_on(note);
         noted.map_err(|error| format!("cannot write to --dir: {error}"))?;

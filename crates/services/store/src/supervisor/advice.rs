@@ -75,6 +75,11 @@ pub(super) fn held_back(
         format!("; if you know that this disk is current, run `{}`", force_start(config, config.me))
     });
     let hint = too_few(config, reports).or(vouch).unwrap_or_default();
+    let is_short = |&member: &usize| reports[member].is_some_and(|it| it.has_short_log);
+    let hint = match Vec::from_iter((0..reports.len()).filter(is_short)) {
+        short if short.is_empty() => hint,
+        short => format!("; the log of {} has lost its end{hint}", names(&short).join(" and ")),
+    };
     match wait {
         Wait::Reports(silent) => {
             let hint = way_on.map(|it| format!("; {it}")).unwrap_or_default()

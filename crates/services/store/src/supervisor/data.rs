@@ -30,6 +30,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
 
+use super::database::applied_index;
 use super::decision::{Disk, Log, WentOn};
 use super::maintenance::LOW_DISK_BYTES;
 use super::wal::Wal;
@@ -181,6 +182,8 @@ impl Files {
 pub(super) struct DataDir {
     pub files: Files,
     pub wal: Wal,
+    /// What the database had applied when etcd last did not run.
+    applied_index: u64,
     name: String,
     lock: File,
     fresh_token: u64,
@@ -200,7 +203,7 @@ impl DataDir {
         }
         let files = Files::new(root);
         let (wal, fresh_token) = (Wal::new(files.wal()), rand::random());
-        Ok(Self { files, wal, name: name.into(), lock, fresh_token })
+        Ok(Self { files, wal, applied_index: 0, name: name.into(), lock, fresh_token })
     }
 
     /// A process that is given this keeps the folder locked until it ends.
@@ -252,6 +255,16 @@ impl DataDir {
     /// Forgets what was read, in case the files were changed while etcd was not running.
     pub fn reread(&mut self) {
         self.wal = Wal::new(self.files.wal());
+        self.applied_index = applied_index(&self.files.database()).unwrap_or(0);
+    }
+
+    /// See [`Report::has_short_log`](super::decision::Report::has_short_log).
+    pub fn has_short_log(&self) -> bool {
+        self.wal.log().last.index < self.applied_index
+    }
+
+    fn forget_files(&mut self) {
+        (self.wal, self.applied_index) = (Wal::new(self.files.wal()), 0);
     }
 
     pub fn trial(&self) -> Option<Trial> {
@@ -325,7 +338,7 @@ impl DataDir {
 
     /// Deletes etcd's data, of which a majority has a better copy.
     pub fn wipe(&mut self) -> io::Result<()> {
-        self.reread();
+        self.forget_files();
         // Damage that was copied can outvote a sound database. The member needs room for the next one first.
         let has_room = |free| free > 3 * self.files.database_bytes() + LOW_DISK_BYTES;
         if self.files.must_keep_database() {
@@ -349,10 +362,12 @@ impl DataDir {
 
     /// Moves etcd's data out of the way, as it may be the only copy of something.
     pub fn set_aside(&mut self) -> io::Result<()> {
+        // The next store's logs begin anew.
+        self.files.set(WENT_ON, None)?;
         if self.files.used_bytes() == 0 {
             return self.wipe();
         }
-        self.reread();
+        self.forget_files();
         let aside = self.files.root().join(format!("etcd.set-aside-{}", now_ms()));
         fs::rename(self.files.etcd(), &aside)?;
         tracing::warn!("kept unusable data as {}; delete it if it is not needed", aside.display());

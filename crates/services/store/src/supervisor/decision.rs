@@ -86,16 +86,34 @@ pub(super) struct Report {
     /// Its start was forced, and it has yet to end the epoch. It takes no client until then.
     #[serde(default)]
     pub is_forced: bool,
+    /// Its database has applied entries that its log lacks, as after a bad block. So it has forgotten writes.
+    #[serde(default)]
+    pub has_short_log: bool,
 }
 
-/// For each member that was given up and is not back yet, where the most advanced of the other logs ended then.
-pub(super) type WentOn = [Option<Position>; 5];
+/// For each member that was given up and is not seen to be back, where the most advanced of the other logs ended then.
+/// A member's own place has the last such note that it has come back from, since its holder may have missed that.
+pub(super) type WentOn = [Option<Ends>; 5];
+
+/// A member may be given up more than once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ends {
+    pub lowest: Position,
+    pub highest: Position,
+}
+
+impl Ends {
+    pub fn with(earlier: Option<Self>, end: Position) -> Self {
+        let Self { lowest, highest } = earlier.unwrap_or(Self { lowest: end, highest: end });
+        Self { lowest: lowest.min(end), highest: highest.max(end) }
+    }
+}
 
 impl Report {
     /// One with nothing else to note.
     pub fn new(disk: Disk, stage: Stage) -> Self {
         let (is_on_probation, is_promoting, has_few_voters, keeps_exiting) = Default::default();
-        let (token, went_on, is_forced) = Default::default();
+        let (token, went_on, is_forced, has_short_log) = Default::default();
         Self {
             disk,
             stage,
@@ -106,6 +124,7 @@ impl Report {
             keeps_exiting,
             went_on,
             is_forced,
+            has_short_log,
         }
     }
 
@@ -196,6 +215,11 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     }
     match positions(&reports) {
         None => Decision::Wait(Wait::Operator),
+        Some(_)
+            if lacks_a_log(&situation.reports) && !has_enough_whole_logs(&situation.reports) =>
+        {
+            Decision::Wait(Wait::Operator)
+        }
         Some(positions)
             if lacks_a_log(&situation.reports) && !is_heard_out(situation, &positions) =>
         {
@@ -215,6 +239,13 @@ pub(super) fn lacks_a_log(reports: &[Option<Report>]) -> bool {
     })
 }
 
+/// Only a majority of whole logs is sure to have every write.
+fn has_enough_whole_logs(reports: &[Option<Report>]) -> bool {
+    let whole =
+        reports.iter().flatten().filter(|it| it.disk.log_end().is_some() && !it.has_short_log);
+    whole.count() >= majority(reports.len())
+}
+
 fn is_heard_out(situation: &Situation, positions: &[Option<Position>]) -> bool {
     matches!(situation.hearing, Hearing::HeldBy(end) if positions.iter().any(|it| *it >= Some(end)))
 }
@@ -227,7 +258,8 @@ pub(super) fn absentees(me: usize, reports: &[Option<Report>]) -> Vec<usize> {
     let is_absent = |it: Report| it.is_failing() && it.disk.log_end() > best;
     let others = (0..reports.len()).filter(|&it| it != me);
     let absent = Vec::from_iter(others.filter(|&it| reports[it].is_none_or(is_absent)));
-    if lacks_a_log(&without(&absent, reports)) { absent } else { Vec::new() }
+    let rest = without(&absent, reports);
+    if lacks_a_log(&rest) && has_enough_whole_logs(&rest) { absent } else { Vec::new() }
 }
 
 /// The reports as they would be if these members had been replaced by empty ones.
@@ -243,7 +275,10 @@ pub(super) fn was_left_behind(me: usize, last: Position, reports: &[Option<Repor
     let others = reports.iter().enumerate().filter(|it| it.0 != me).filter_map(|it| *it.1);
     let others =
         others.filter(|it| matches!(it.disk, Disk::Voter(log) if log.cluster_id == own.cluster_id));
-    let Some(from) = others.clone().filter_map(|it| it.went_on[me]).min() else { return false };
+    let answered = reports[me].and_then(|it| it.went_on[me]).map(|it| it.highest);
+    let ends =
+        others.clone().filter_map(|it| it.went_on[me]).flat_map(|it| [it.lowest, it.highest]);
+    let Some(from) = ends.filter(|&it| Some(it) > answered).min() else { return false };
     let running = others.clone().filter(|it| matches!(it.stage, Stage::Started | Stage::Led));
     let has_gone_on = running.count() >= majority(reports.len())
         || others.clone().any(|it| it.disk.log_end() > Some(from));

@@ -51,5 +51,11 @@ pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
         "The store then begins a new epoch by itself, which every host follows. What that disk lacks \
          is undone on them. The API opens once every gateway has that epoch or is retired."
     );
+    if args.alone {
+        tell!(
+            "Empty the other members' --dir before their machines run again. Together they could \
+             otherwise go on from before this start."
+        );
+    }
     Ok(())
 }

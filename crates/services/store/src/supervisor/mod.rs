@@ -15,6 +15,7 @@ mod check;
 mod config;
 mod copies;
 mod data;
+mod database;
 mod decision;
 mod election;
 mod epochs;

@@ -2,8 +2,8 @@
 //!
 //! Nothing on its disk shows whether their callers were answered. If no other disk was old, they were not.
 
-use std::fs;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::data::GIVEN_UP_COPY;
-use super::decision::{Report, was_left_behind};
+use super::decision::{Ends, Report, Stage, was_left_behind};
 use super::peers::{Ask, Link};
 use super::reach::duplicate;
 use super::state::Supervisor;
@@ -27,7 +27,34 @@ pub(super) async fn may_be_left_behind(supervisor: &Supervisor) -> bool {
         false => timeout(REPORT_TIMEOUT, link.ask(&Ask::Report)).await.ok()?.ok(),
     };
     let reports = join_all(supervisor.links.iter().enumerate().map(ask)).await;
-    was_left_behind(me, supervisor.data.lock().wal.last_request(), &reports)
+    judge(supervisor, &reports)
+}
+
+fn judge(supervisor: &Supervisor, reports: &[Option<Report>]) -> bool {
+    let (me, last) = (supervisor.config.me, supervisor.data.lock().wal.last_request());
+    let seen = reports.iter().flatten().filter_map(|it| Some(it.went_on[me]?.highest)).max();
+    let mut returns_from = supervisor.returns_from.lock();
+    *returns_from = seen.max(*returns_from);
+    was_left_behind(me, last, reports)
+}
+
+/// Call it now and then while etcd runs. A note is shared while its member is silent, and dropped once that is back.
+pub(super) fn follow_returns(
+    supervisor: &Supervisor,
+    reports: &[Option<Report>],
+) -> io::Result<()> {
+    let me = supervisor.config.me;
+    let returned_from = supervisor.returns_from.lock().take_if(|_| supervisor.is_working());
+    supervisor.data.lock().change_went_on(|went_on| {
+        for (member, (own, report)) in went_on.iter_mut().zip(reports).enumerate() {
+            *own = match report {
+                _ if member == me => returned_from.map(|it| Ends::with(*own, it)).or(*own),
+                Some(it) if it.stage == Stage::Led && it.disk.log_end().is_some() => None,
+                Some(_) => *own,
+                None => own.or(reports.iter().flatten().find_map(|it| it.went_on[member])),
+            };
+        }
+    })
 }
 
 /// Returns whether this member has such writes. Then it must not go on from its log if it can help that:
@@ -37,7 +64,7 @@ pub(super) async fn keep_writes(
     reports: &[Option<Report>],
 ) -> anyhow::Result<bool> {
     let last = supervisor.data.lock().wal.last_request();
-    if !was_left_behind(supervisor.config.me, last, reports) {
+    if !judge(supervisor, reports) {
         return Ok(false);
     }
     let kept = supervisor.files.root().join(format!("{GIVEN_UP_COPY}{}-{}", last.term, last.index));

@@ -7,9 +7,10 @@ use tokio::time::{Instant, sleep};
 
 use super::End;
 use super::admission::STALLED_AFTER;
-use super::decision::{Report, Stage, WentOn};
+use super::decision::Stage;
 use super::peers::gather;
 use super::rejoin::{find_leader, find_majority};
+use super::returning::follow_returns;
 use super::state::Supervisor;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -68,7 +69,7 @@ pub(super) async fn watch(supervisor: &Supervisor) -> End {
 }
 
 /// Logs which members the store is going on without. A reboot would then have to wait for them.
-/// It also forgets that a member was given up, once that is back.
+/// It also keeps the notes of who was given up.
 pub(super) async fn log_absences(supervisor: &Supervisor) -> Infallible {
     let members = &supervisor.config.args.members;
     let mut heard_at = vec![Some(Instant::now()); members.len()];
@@ -76,13 +77,7 @@ pub(super) async fn log_absences(supervisor: &Supervisor) -> Infallible {
         sleep(INTERVAL).await;
         let reports = gather(supervisor).await;
         let worked_at = *supervisor.worked_at.lock();
-        let forget = |went_on: &mut WentOn| {
-            let is_back = |it: Report| it.stage == Stage::Led && it.disk.log_end().is_some();
-            for (from, report) in went_on.iter_mut().zip(&reports) {
-                from.take_if(|_| report.is_some_and(is_back));
-            }
-        };
-        if let Err(error) = supervisor.data.lock().change_went_on(forget) {
+        if let Err(error) = follow_returns(supervisor, &reports) {
             tracing::debug!("cannot write to --dir: {error}");
         }
         for ((member, report), heard_at) in members.iter().zip(reports).zip(&mut heard_at) {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::SHORT_RUN;
 use super::config::{Config, Member};
 use super::data::{DataDir, Files};
-use super::decision::{Disk, Report, Stage, are_few};
+use super::decision::{Disk, Position, Report, Stage, are_few};
 use super::election::Leaderless;
 use super::epochs::pending_start;
 use super::give_up::GivenUp;
@@ -85,6 +85,8 @@ pub(super) struct Supervisor {
     /// What came with the latest order.
     pub forced_fleet: Mutex<Option<ForcedFleet>>,
     pub given_up: Mutex<GivenUp>,
+    /// The highest note of this member having been given up that it has seen, until it serves.
+    pub returns_from: Mutex<Option<Position>>,
     pub witnesses: Mutex<Witnesses>,
     pub reading: Mutex<Reading>,
     /// When etcd last exited, if [it keeps doing so](Report::keeps_exiting).
@@ -131,6 +133,7 @@ impl Supervisor {
             orders: Mutex::default(),
             forced_fleet: Mutex::default(),
             given_up: Mutex::default(),
+            returns_from: Mutex::default(),
             witnesses: Mutex::default(),
             reading: Mutex::default(),
             failed_at: Mutex::default(),
@@ -192,6 +195,7 @@ impl Supervisor {
             token,
             keeps_exiting,
             went_on,
+            has_short_log: data.has_short_log(),
             is_forced: pending_start(self).is_some(),
         }
     }

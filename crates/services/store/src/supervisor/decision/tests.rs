@@ -93,9 +93,29 @@ fn a_member_was_left_behind_only_if_the_others_have_gone_on_from_a_shorter_log()
         let mut reports = vec![Some(Report::new(log(others_end), others_stage)); 3];
         reports[0] = Some(Report::new(log(last), Stage::Waiting));
         assert!(!was_left_behind(0, at(last), &reports));
-        reports[1].as_mut().unwrap().went_on[0] = Some(at(7));
+        reports[1].as_mut().unwrap().went_on[0] = Some(Ends::with(None, at(7)));
         assert_eq!(was_left_behind(0, at(last), &reports), expected);
     }
+}
+
+#[test]
+fn a_note_that_a_member_has_come_back_from_counts_no_more_and_hides_no_later_one() {
+    let at = |index| Position { term: 2, index };
+    let (first, mut reports) = (Some(Ends::with(None, at(7))), waiting(&[log(30); 3]));
+    (0..2).for_each(|member| reports[member].as_mut().unwrap().went_on[0] = first);
+    assert!(!was_left_behind(0, at(30), &reports));
+    reports[1].as_mut().unwrap().went_on[0] = Some(Ends::with(first, at(20)));
+    assert!(was_left_behind(0, at(30), &reports));
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_stands_in_for_no_missing_one() {
+    let mut reports = waiting(&[log(7), log(7), log(9)]);
+    reports[0].as_mut().unwrap().has_short_log = true;
+    assert_eq!(decisions(&reports)[2], Decision::Start);
+    assert_eq!(decisions(&without(&[2], &reports)), vec![Decision::Wait(Wait::Operator); 3]);
+    reports[2] = None;
+    assert!(absentees(1, &reports).is_empty());
 }
 
 /// The fifth member is silent. Each of the others has any log, and runs already or is forced in turn.
