@@ -9,3 +9,5 @@
 
 The first plan was to let a retired process serve a certificate for 20 s. That admits a revoked client after `ACTIVE`, and resets sound HTTP/2 streams afterwards, so it was not built.
 A WebSocket is one request, and outlasts a revocation as it does any edit.
+
+An outside test found that a process which retired while a request was being handed to it passed that on as anonymous. It now passes it on untouched. The headers that carry a certificate count against HAProxy's limits, so a request within nine headers of those gets 400 when it is handed over.

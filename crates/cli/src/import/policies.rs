@@ -19,8 +19,9 @@ pub fn loses_rule(batch: &Batch<'_>, finding: &Finding) -> bool {
         Flaw::Refused => true,
         Flaw::Lacks(_) => false,
     };
-    changes_meaning
-        && matches!(batch.steps.get(finding.step), Some(Step::Put { kind, .. }) if kind == L7_RULES)
+    let Some(Step::Put { kind, attributes }) = batch.steps.get(finding.step) else { return false };
+    // One that is switched off has no effect.
+    changes_meaning && kind == L7_RULES && attributes.get("admin_state_up") != Some(&json!(false))
 }
 
 /// Makes each of these `rules` match every request, and its policy reject those.

@@ -429,9 +429,11 @@ impl Proxy {
 }
 
 impl Tls {
-    /// Whether one of its ciphers is for this version.
+    /// Whether one of its ciphers is for this version. As in Octavia, TLS 1.3 has its three strong suites unless others are named.
     pub fn has_cipher_for(&self, version: TlsVersion) -> bool {
-        self.ciphers.iter().any(|it| it.starts_with("TLS_") == (version == TlsVersion::Tls13))
+        version == TlsVersion::Tls13
+            || self.ciphers.is_empty()
+            || self.ciphers.iter().any(|it| !it.starts_with("TLS_"))
     }
 
     /// Those of its versions that have a cipher, in order. OpenSSL can leave out no version between two others,

@@ -335,8 +335,9 @@ mod tests {
             ("A=--a \\\n# --b \\\n--c", "line 3"),
             ("A=--a \\ \n--b", "line 2"),
             ("A: 1", "NAME=value"),
-            ("A=--a \\\nB=--b", "runs on into B"),
-            ("A=\"--a\nB=--b\"", "runs on into B"),
+            ("A=--a \\\n  B_FLAGS=--b", "runs on into"),
+            ("export A=1 PROTECT=2", "runs on into"),
+            ("A=\"--a\nB_FLAGS=--b\"", "runs on into"),
             ("# A\rB=1", "CRLF"),
         ] {
             let error = format!("{:#}", text.parse::<Settings>().unwrap_err());

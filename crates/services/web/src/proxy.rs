@@ -35,6 +35,10 @@ const SHORT_ROUND: Duration = Duration::from_millis(100);
 /// So many fit into the longest line that HAProxy reads.
 const COMMANDS_AT_ONCE: usize = 100;
 
+/// A new process waits only a second for the last one's sockets, and then says this. A busy machine is no fault of the edit.
+const NO_SOCKETS: &str = "Failed to get the sockets from the old process";
+const START_TRIES: usize = 8;
+
 const SECRETS_AT_ONCE: usize = 8;
 const MAX_FAILURE_CHARS: usize = 400;
 
@@ -340,9 +344,16 @@ impl Proxy {
             .chain(self.served.iter().map(|it| it.generation));
         let generation = known.max().unwrap_or(0) + 1;
         let generations = (generation, self.current.as_ref().map(|it| it.generation));
-        self.shared.metrics.starts.inc();
-        let worker =
-            Worker::start((self.folder.jail(), user, namespace), generations, &self.shared).await?;
+        let mut tries = 1..START_TRIES;
+        let worker = loop {
+            self.shared.metrics.starts.inc();
+            match Worker::start((self.folder.jail(), user, namespace), generations, &self.shared)
+                .await
+            {
+                Err(error) if error.to_string().contains(NO_SOCKETS) && tries.next().is_some() => {}
+                started => break started?,
+            }
+        };
         let served = Served::new(generation, wanted.clone(), is_open);
         if let Err(error) = self.folder.set_served(&served) {
             worker.retire();

@@ -3,6 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use meshgate_input::BYTE_ORDER_MARK;
 
+/// A value that has one of these has swallowed another setting.
+const NEVER_WITHIN: [&str; 3] = ["_FLAGS=", "PROTECT=", "RELAYS="];
+
 /// An assignment with all its lines, a comment, or an empty line.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -42,7 +45,10 @@ pub fn entries(text: &str) -> Result<Vec<Entry>> {
 fn entry<'a>(first: &str, later: &mut impl Iterator<Item = &'a str>) -> Result<Entry> {
     ensure!(!first.contains('\r'), "it has a CR within it; save the file with LF or CRLF");
     let mut text = first.to_owned();
-    if matches!(trim(first).chars().next(), None | Some('#' | ';')) {
+    // A file that a shell reads too may export its names apart, which every setting here is anyway.
+    let only_exports =
+        trim(first) == "set -a" || trim(first).starts_with("export ") && !first.contains('=');
+    if only_exports || matches!(trim(first).chars().next(), None | Some('#' | ';')) {
         return Ok(Entry { text, assignment: None });
     }
     let (name, written) = name_in(first).context("write it as NAME=value, or begin it with #")?;
@@ -61,15 +67,13 @@ fn entry<'a>(first: &str, later: &mut impl Iterator<Item = &'a str>) -> Result<E
             break;
         }
         let next = later.next().with_context(|| format!("the value of {name} has no end"))?;
-        // An entry of a list, or a flag's value, can look like a setting too.
-        if let Some((other, _)) = name_in(next).filter(|it| *it.0 == it.0.to_uppercase())
-            && !written.trim_end().ends_with(',')
-            && !next.starts_with(char::is_whitespace)
-        {
-            bail!("the value of {name} runs on into {other}; look for a stray \\ or an open quote");
-        }
         written += next;
         text = format!("{text}\n{next}");
+    }
+    if let Some(other) = NEVER_WITHIN.iter().find(|it| written.contains(**it)) {
+        bail!(
+            "the value of {name} runs on into {other}; look for a stray \\, an open quote or a missing line end"
+        );
     }
     let value = match is_quoted(&written) {
         true => words(name, &written)?.join(" "),

@@ -37,9 +37,9 @@ impl Client {
         format!("{{ so_name {} }}", self.socket(frontend))
     }
 
-    /// Those that the listener's own connections can have.
+    /// Those whose requests the listener may hand on.
     fn all_of(frontend: &Frontend) -> impl Iterator<Item = Self> + use<> {
-        let certified = certificate::trust(frontend).map(|_| Self::Certified);
+        let certified = frontend.tls.as_ref().map(|_| Self::Certified);
         [Self::Anonymous].into_iter().chain(certified)
     }
 }
@@ -58,10 +58,19 @@ impl Draft<'_> {
 
     /// Must come before the frontend's other rules for requests.
     pub(super) fn hand_over(&mut self, frontend: &Frontend) {
+        let [anonymous, certified] =
+            [Client::Anonymous, Client::Certified].map(|it| it.socket(frontend));
+        let came_certified = Client::Certified.came(frontend);
+        // This process may have retired too, since an earlier one handed that over. It goes on with its facts.
+        if frontend.tls.is_some() {
+            self.line(format_args!(
+                "  http-request set-var(txn.successor) str({certified}-next) if {{ stopping }} {came_certified}
+  http-request allow if {IS_HANDED_ON}"
+            ));
+        }
         self.learn_certificate(frontend);
-        let anonymous = Client::Anonymous.socket(frontend);
         self.line(format_args!(
-            "  http-request set-var(txn.successor) str({anonymous}-next) if {{ stopping }}"
+            "  http-request set-var(txn.successor) str({anonymous}-next) if {{ stopping }} !{came_certified}"
         ));
         self.pass_certificate(frontend);
         self.line(format_args!("  http-request allow if {IS_HANDED_ON}"));

@@ -1,6 +1,6 @@
 //! The spellings of a request's path. Rules compare its normal form, and the member gets it as it came.
 //!
-//! Members do not agree on what a path means. So a request is rejected if it would be in any of their *readings*.
+//! Members do not agree on what a path means. So a request is refused if any of their *readings* would get round a policy.
 
 use meshgate_model::proxy::{Comparison, Condition, Frontend, Subject};
 
@@ -33,7 +33,7 @@ impl Reading {
     }
 
     /// Each fetch that a rule compares, with the value to compare it with. It matches if one does.
-    pub fn comparisons(self, condition: &Condition) -> Vec<(String, String)> {
+    pub fn comparisons(self, condition: &Condition, rejects: bool) -> Vec<(String, String)> {
         let (fetch, value) = (format!("var(txn.{}_path)", self.name()), &condition.value);
         let spelled = |decodes: fn(u8) -> bool| match condition.comparison {
             Comparison::Regex => value.clone(),
@@ -46,7 +46,8 @@ impl Reading {
         if self == Self::Lenient && !(is_search && value.contains('%')) {
             all.push((format!("{fetch},url_dec"), spelled(|_| true)));
         }
-        if ODDITIES.iter().any(|it| value.contains(it)) {
+        // Only where a match rejects may the path as it came overrule its readings.
+        if rejects && !condition.is_inverted && ODDITIES.iter().any(|it| value.contains(it)) {
             all.push(("path".into(), value.clone()));
         }
         all
@@ -63,6 +64,8 @@ impl Draft<'_> {
         if !frontend.policies.iter().flat_map(|it| &it.conditions).any(is_about_path) {
             return;
         }
+        // HAProxy passes a target such as `x/../admin`, of which its path is only a part.
+        self.line("  http-request deny deny_status 400 unless { url -m reg '^(/|[*]$|[a-zA-Z][a-zA-Z0-9+.-]*://)' }");
         let oddities = ODDITIES.map(super::text::word).join(" ");
         self.line(format_args!(
             "  http-request set-var(txn.as_sent) pathq if {{ path -m sub {oddities} }}"
@@ -89,6 +92,14 @@ impl Draft<'_> {
             self.line(format_args!("  http-request {step} if {IS_ODD}"));
         }
         self.line(format_args!("  http-request set-var(txn.normal_path) path unless {IS_ODD}"));
+    }
+
+    /// Which segment `..` removes depends on just which of the other separators a member knows.
+    pub(super) fn refuse_unclear_parents(&mut self) {
+        let (path, separator) = ("var(txn.literal_path) -m reg", r"%2F|%5C|\x5c|;");
+        self.line(format_args!(
+            r"  http-request deny deny_status 400 if {{ {path} '(/|{separator})\.\.($|/|{separator})' }} {{ {path} '//|{separator}' }}"
+        ));
     }
 }
 

@@ -13,17 +13,26 @@ use super::{
 /// How often a regular expression may backtrack over one value, for all of its starting places together.
 const MAX_REGEX_STEPS: u32 = 50_000;
 
+/// A name or an address, and perhaps a port of digits. Members differ in what they make of any other.
+const HOST: &str = r"^([^:\[\]]*+|\[[0-9a-fA-F.]*+:[0-9a-fA-F:.]*+\])(:[0-9]*+)?$";
+
 const REDIRECT_CODES: [u16; 5] = [301, 302, 303, 307, 308];
 
 impl Draft<'_> {
     pub(super) fn policies(&mut self, frontend: &Frontend) {
         self.read_path(frontend);
-        [Reading::Literal, Reading::Lenient]
-            .into_iter()
-            .for_each(|it| self.reject_by(frontend, it));
+        let conditions = || frontend.policies.iter().flat_map(|it| &it.conditions);
+        if conditions().any(|it| it.subject == Subject::HostName) {
+            self.line(format_args!(
+                "  http-request deny deny_status 400 if {{ req.fhdr(host) -m found }} !{{ req.fhdr(host) -m reg '{HOST}' }}"
+            ));
+        }
+        if conditions().any(is_about_path) {
+            self.compare_readings(frontend);
+        }
         let pools = Vec::from_iter(pools_of(&self.port.proxy, frontend).map(|it| it.pool));
         for (number, policy) in frontend.policies.iter().enumerate() {
-            let all = self.conditions(number, policy, Reading::Normal, "");
+            let all = self.conditions(("rule", number), policy, Reading::Normal, "");
             let code = |it: &u16| if REDIRECT_CODES.contains(it) { *it } else { 302 };
             let action = match &policy.action {
                 Action::Reject => "deny".into(),
@@ -52,37 +61,49 @@ impl Draft<'_> {
         }
     }
 
-    /// Refuses a request whose first matching policy, by this reading of its path, rejects it.
-    fn reject_by(&mut self, frontend: &Frontend, reading: Reading) {
-        let last = frontend.policies.iter().rposition(|it| it.action == Action::Reject);
-        let policies = &frontend.policies[..last.map_or(0, |it| it + 1)];
-        if !policies.iter().flat_map(|it| &it.conditions).any(is_about_path) {
-            return;
-        }
-        let passed = format!("txn.{}_passed", reading.name());
-        let is_open = format!(" {IS_ODD} !{{ var({passed}) -m found }}");
-        for (number, policy) in policies.iter().enumerate() {
-            let all = self.conditions(number, policy, reading, &is_open);
-            match policy.action {
-                Action::Reject => self.line(format_args!("  http-request deny if{all}")),
-                _ => self.line(format_args!("  http-request set-var({passed}) bool(1) if{all}")),
+    /// Refuses an odd path that is rejected in any reading, or whose normal form gets round another reading's policy.
+    fn compare_readings(&mut self, frontend: &Frontend) {
+        for reading in [Reading::Normal, Reading::Literal, Reading::Lenient] {
+            let first = format!("txn.{}_policy", reading.name());
+            let is_open = format!(" {IS_ODD} !{{ var({first}) -m found }}");
+            for (number, policy) in frontend.policies.iter().enumerate() {
+                let all = self.conditions(("first", number), policy, reading, &is_open);
+                let action = match policy.action {
+                    Action::Reject => "deny".into(),
+                    // Ordinary paths have `//` or `;`, and the member of either pool may serve them.
+                    Action::Pool(_) if reading == Reading::Lenient => {
+                        format!("set-var({first}) int(0)")
+                    }
+                    _ => format!("set-var({first}) int({})", number + 1),
+                };
+                self.line(format_args!("  http-request {action} if{all}"));
             }
+            self.line(format_args!("  http-request set-var({first}) int(0) if{is_open}"));
         }
+        // Without a default pool, the policies also say what is not served at all.
+        let least = if frontend.default_pool.is_some() { 1 } else { 0 };
+        for (first, least) in [("var(txn.literal_policy)", least), ("var(txn.lenient_policy)", 1)] {
+            self.line(format_args!(
+                "  http-request deny deny_status 400 if {{ {first} -m int ge {least} }} !{{ {first},sub(txn.normal_policy) -m int eq 0 }}"
+            ));
+        }
+        self.refuse_unclear_parents();
     }
 
     /// Defines a policy's ACLs. Returns the condition that `before` holds, and that the policy matches.
     fn conditions(
         &mut self,
-        number: usize,
+        (pass, number): (&str, usize),
         policy: &Policy,
         reading: Reading,
         before: &str,
     ) -> String {
         let mut all = before.to_owned();
         for (at, condition) in policy.conditions.iter().enumerate() {
-            let name = format!("{}{number}-{at}", reading.name());
-            self.condition(&name, condition, reading, &all);
-            if policy.action == Action::Reject {
+            let name = format!("{pass}-{}{number}-{at}", reading.name());
+            let rejects = policy.action == Action::Reject;
+            self.condition(&name, condition, &comparisons(condition, reading, rejects), &all);
+            if rejects {
                 self.refuse_repeats(&name, condition, &all);
             }
             all += &format!(" {}{name}", if condition.is_inverted { "!" } else { "" });
@@ -108,14 +129,19 @@ impl Draft<'_> {
     }
 
     /// Defines the ACL `name`. The policy's `earlier` conditions must hold for it to matter.
-    fn condition(&mut self, name: &str, condition: &Condition, reading: Reading, earlier: &str) {
-        let comparisons = comparisons(condition, reading);
+    fn condition(
+        &mut self,
+        name: &str,
+        condition: &Condition,
+        comparisons: &[(String, String)],
+        earlier: &str,
+    ) {
         if comparisons.is_empty() {
             return self.line(format_args!("  acl {name} always_false"));
         }
         let search = |value| format!("(?s:.*?)(?:{})", without_leading_wildcard(value));
         let bounded = |it: &str| text::word(&format!("(*LIMIT_MATCH={MAX_REGEX_STEPS})\\A{it}"));
-        for (fetch, value) in &comparisons {
+        for (fetch, value) in comparisons {
             let (method, pattern) = match (condition.subject, condition.comparison) {
                 (Subject::HasCertificate, _) => ("int", "1".into()),
                 (Subject::VerifyResult, _) => {
@@ -145,21 +171,23 @@ impl Draft<'_> {
 }
 
 /// Each fetch that a rule looks at, with the value to compare it with. The rule matches if one of them does.
-fn comparisons(condition: &Condition, reading: Reading) -> Vec<(String, String)> {
+fn comparisons(condition: &Condition, reading: Reading, rejects: bool) -> Vec<(String, String)> {
     let Condition { subject, key, value, .. } = condition;
     let keyed = |all: &[&str]| {
         let key = text::argument(key);
         all.iter().filter_map(|fetch| Some(format!("{fetch}({})", key.as_ref()?))).collect()
     };
     let fetches: Vec<String> = match subject {
-        Subject::Path => return reading.comparisons(condition),
+        Subject::Path => return reading.comparisons(condition, rejects),
         // With its dot and without.
         Subject::FileType => {
             let of_path = |(path, value): (String, String)| {
-                let file_type = format!("{path},field(-1,/),regsub(^[^.]*+[.]?,.),field(-1,.)");
+                let trim = if reading == Reading::Lenient { ",regsub(/$,)" } else { "" };
+                let file_type =
+                    format!("{path}{trim},field(-1,/),regsub(^[^.]*+[.]?,.),field(-1,.)");
                 ["", "."].map(|dot| (format!("{file_type},regsub(^,{dot})"), value.clone()))
             };
-            return reading.comparisons(condition).into_iter().flat_map(of_path).collect();
+            return reading.comparisons(condition, rejects).into_iter().flat_map(of_path).collect();
         }
         // As it came, and without its port and the root's dot.
         Subject::HostName => ["", ",regsub([.]?+:[0-9]*+$|[.]$,)", ",regsub(:[0-9]*+$,)"]

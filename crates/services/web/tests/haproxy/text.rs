@@ -174,7 +174,8 @@ fn no_spelling_of_a_path_or_a_host_passes_a_policy_and_the_member_gets_it_as_it_
     for (path, member) in [
         ("/admin/%6fpen/a%2fb?%61=/../%zz", 21),
         ("/./admin/open", 21),
-        ("/a/../b//%c3%a9;c?", 11),
+        ("/a/../b/%c3%a9?", 11),
+        ("/b//c;d", 11),
         ("/100%", 11),
         ("/a.bak", 11),
         ("/%2561dmin", 11),
@@ -188,6 +189,35 @@ fn no_spelling_of_a_path_or_a_host_passes_a_policy_and_the_member_gets_it_as_it_
     rig.serve();
     let paths = ["/open/../x", "/open/..%2fx", "/x/../open/", "/%6fpen/a%20b", "/open/100%"];
     assert_eq!(paths.map(|it| who(it, "")), [403, 403, 403, 11, 11]);
+}
+
+#[test]
+fn a_path_or_a_host_that_members_read_differently_gets_round_no_policy() {
+    use {Comparison::*, Subject::*};
+    let Some(mut rig) = Rig::new().map(Rig::with_site) else { return };
+    let below = |prefix| rule(Path, "", StartsWith, prefix);
+    rig.frontend().policies = vec![
+        policy(below("/.well-known/"), Action::Pool(Id(2))),
+        policy(below("/admin"), Action::Reject),
+        policy(below("/staff"), Action::RedirectTo(302, "https://login.example/".into())),
+        policy(rule(FileType, "", EqualTo, "sql"), Action::Reject),
+        policy(rule(HostName, "", EqualTo, "admin.example"), Action::Reject),
+    ];
+    rig.serve();
+    for (paths, wanted) in [
+        ("/.well-known/../admin /db.sql/. /db.sql%2F", 403),
+        (r"/staff/../x //staff /a%5Cb/..%2Fadmin /a%2Fb\..\admin x/../admin", 400),
+        ("/x/../staff /%73taff /staff//a", 302),
+        ("/.well-known/a /x/../.well-known/a", 21),
+    ] {
+        paths.split(' ').for_each(|it| assert_eq!(who(it, ""), wanted, "{it}"));
+    }
+    let hosts = ["admin.example:x", "[admin.example]:80", "[fd09::1]:80", "10.9.0.1", "a_b:"];
+    assert_eq!(hosts.map(|it| who("/", &format!("Host: {it}\r\n"))), [400, 400, 11, 11, 11]);
+
+    rig.frontend().default_pool = None;
+    rig.serve();
+    assert_eq!(["/x/../.well-known/a", "/.well-known/%61"].map(|it| who(it, "")), [400, 21]);
 }
 
 #[test]

@@ -276,7 +276,8 @@ fn no_version_or_cipher_is_spoken_that_was_left_out() {
     for (versions, ciphers, spoken) in [
         (&[Tls12, Tls13][..], &[old, new][..], [true, true]),
         (&[Tls12, Tls13], &[new], [false, true]),
-        (&[Tls12, Tls13], &[old], [true, false]),
+        (&[Tls12, Tls13], &[old], [true, true]),
+        (&[Tls12], &[old, new], [true, false]),
         (&[Tls11, Tls13], &[old, new], [false, true]),
     ] {
         let ciphers = ciphers.iter().map(|&it| it.into()).collect();
@@ -295,7 +296,7 @@ fn a_cipher_with_dhe_is_spoken_but_not_preferred() {
     rig.sh("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=a -keyout key -out rsa; cat key >> rsa");
     let (slow, fast) = ("DHE-RSA-AES256-GCM-SHA384", "ECDHE-RSA-AES128-GCM-SHA256");
     for (ciphers, chosen) in [(vec![slow.into()], slow), (vec![slow.into(), fast.into()], fast)] {
-        let tls = Tls { ciphers, ..tls(&rig, &["rsa"]) };
+        let tls = Tls { ciphers, versions: vec![TlsVersion::Tls12], ..tls(&rig, &["rsa"]) };
         rig.frontend().tls = Some(Termination { tls, ..Termination::default() });
         rig.serve();
         let said = rig
