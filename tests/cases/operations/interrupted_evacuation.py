@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""`meshgate evacuate` is interrupted, and run again. The control lets the first run finish."""
+"""`meshgate evacuate` is interrupted, and run again. With `killed`, that is by SIGKILL. The control lets the first run finish."""
 
 import collections
 import signal
 import subprocess
+import sys
 
 from rig import tools
 
@@ -27,7 +28,7 @@ def case():
     first = subprocess.Popen([f"{cloud.bin}/meshgate", "evacuate", "h0"], env=cloud.environment)
     if not tools.CONTROL:
         tools.wait_for(lambda: left() < PORTS - 40, 20, 0.001)
-        first.send_signal(signal.SIGINT)
+        first.send_signal(signal.SIGKILL if "killed" in sys.argv else signal.SIGINT)
     if first.wait() == 0 and not tools.CONTROL:
         raise tools.Incomplete("it had finished")
     done = lab.run("evacuate h0")

@@ -223,6 +223,7 @@ fn a_proxy_whose_config_another_release_has_written_gets_a_new_process_without_a
     rig.start();
     rig.send(&meshgate_wire::web::ToSupervisor::Run(rig.port.clone().into()));
     wait("a new process", || (rig.pids() != before).then_some(()));
+    rig.serve();
     assert!(socket.echoes());
 }
 

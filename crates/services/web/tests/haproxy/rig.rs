@@ -171,16 +171,15 @@ impl Rig {
         self.try_serve().unwrap();
     }
 
-    /// Stands in for the datapath.
+    /// Stands in for the datapath. Each new supervisor sets the device up again, which undoes this.
     pub fn wire(&self) {
         let tap = PORT.tap_name();
         self.sh(&format!(
             "ip link show {tap} up | grep -q . || exit
-            ip address show {tap} | grep -q fd09 && exit
+            ip address show {tap} | tr -d '\\n' | grep -v NOARP | grep -q fd09 && exit
             echo 0 > /proc/sys/net/ipv6/conf/{tap}/disable_ipv6
             ip link set {tap} address 02:00:00:00:00:01 arp on
             for last in 1 $(seq 10 29); do ip address add 10.9.0.$last/24 dev {tap}; done
-            ip neighbour replace {PROXY} lladdr 02:00:00:00:00:02 dev {tap}
             ip address add fd09::1/64 dev {tap} nodad
             ip neighbour replace fd09::2 lladdr 02:00:00:00:00:02 dev {tap}"
         ));
