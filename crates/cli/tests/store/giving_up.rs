@@ -143,7 +143,7 @@ async fn a_member_that_was_given_up_keeps_the_writes_that_a_false_word_has_lost(
 }
 
 #[tokio::test]
-async fn what_a_reader_has_seen_before_its_restart_forbids_the_word() {
+async fn what_a_reader_has_seen_before_its_restart_forbids_the_word_even_after_it_has_gone() {
     let (mut members, mut writer) = with_the_word_in_advance(3).await;
     members.env.clear();
     members.copy_disk(A);
@@ -154,7 +154,11 @@ async fn what_a_reader_has_seen_before_its_restart_forbids_the_word() {
     [A, C].into_iter().for_each(|it| members.power_off(it));
     members.put_copy_back(A);
     [A, B].into_iter().for_each(|it| members.start(it));
-    let _feed = members.client().await.follow_as_witness(seen.unwrap().unwrap());
+    let feed = members.client().await.follow_as_witness(seen.unwrap().unwrap());
+    members.says(A, LACKS_WRITES).await;
+    drop(feed);
+    [A, B].into_iter().for_each(|it| members.power_off(it));
+    [A, B].into_iter().for_each(|it| members.start(it));
     members.says(A, LACKS_WRITES).await;
 }
 

@@ -10,6 +10,7 @@
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
+//! witnessed            there from when a witness is found ahead of the logs until the member serves
 //! went-on              where the logs ended when members were given up, until those are back; see `WentOn`
 //! given-up-TERM-INDEX/ a copy of `etcd/` from when this member returned with writes that the others lack
 //! scratch/             a copy of `etcd/`, while that is being made or read
@@ -34,6 +35,7 @@ use super::database::applied_index;
 use super::decision::{Disk, Log, WentOn};
 use super::maintenance::LOW_DISK_BYTES;
 use super::wal::Wal;
+use super::witnesses::Heard;
 
 const OWNER: &str = "etcd/member/owner";
 const DAMAGED: &str = "etcd/member/damaged";
@@ -43,6 +45,7 @@ const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
+const WITNESSED: &str = "witnessed";
 const WENT_ON: &str = "went-on";
 const REPLACED: &str = "db.replaced";
 /// These two begin names.
@@ -296,6 +299,14 @@ impl DataDir {
         self.files.set(WENT_ON, went_on.iter().any(Option::is_some).then_some(&text))
     }
 
+    pub fn witnessed(&self) -> Heard {
+        self.files.read(WITNESSED).and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_default()
+    }
+
+    pub fn set_witnessed(&self, heard: &Heard) -> io::Result<()> {
+        self.files.set(WITNESSED, Some(&serde_json::to_string(heard)?))
+    }
+
     pub fn set_damaged(&self) -> io::Result<()> {
         self.files.set(DAMAGED, Some(""))
     }
@@ -324,7 +335,9 @@ impl DataDir {
     pub fn settle(&mut self) -> io::Result<()> {
         // The next store that this member founds must be another.
         self.fresh_token = rand::random();
-        [PROMOTING, ALONE, TOKEN].into_iter().try_for_each(|name| self.files.set(name, None))
+        [PROMOTING, ALONE, TOKEN, WITNESSED]
+            .into_iter()
+            .try_for_each(|name| self.files.set(name, None))
     }
 
     /// That of an interrupted founding, or else a random number.

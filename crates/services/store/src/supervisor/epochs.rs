@@ -65,14 +65,15 @@ pub(super) async fn enlist_running(supervisor: &Supervisor, reports: &[Option<Re
         if member != config.own() && report.is_some_and(would_serve) {
             let answer =
                 Link::patient(member.address, &config.credentials).ask::<Outcome>(&ask).await;
-            answer
-                .unwrap_or(Err("it does not say; if it runs an earlier release, upgrade it".into()))
-                .map_err(|why| {
-                    format!(
-                        "waiting for {} to take no clients until the epoch has ended: {why}",
-                        member.name
-                    )
-                })?;
+            let name = &member.name;
+            let Ok(outcome) = answer else {
+                let why = format!(
+                    "{name} runs, and does not take the order; if it is of an earlier release, upgrade or stop it"
+                );
+                supervisor.refuse_force_start(&why);
+                return Err(why);
+            };
+            outcome.map_err(|why| format!("waiting for {name} to take the order too: {why}"))?;
         }
     }
     Ok(())

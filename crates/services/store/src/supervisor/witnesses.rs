@@ -52,7 +52,8 @@ pub(super) async fn listen(supervisor: &Arc<Supervisor>) -> Infallible {
         }
         sleep(RETRY_PAUSE).await;
     };
-    supervisor.witnesses.lock().listens_since = Some(Instant::now());
+    let heard = supervisor.data.lock().witnessed();
+    *supervisor.witnesses.lock() = Witnesses { listens_since: Some(Instant::now()), heard };
     let mut tls = Arc::unwrap_or_clone(supervisor.config.credentials.server_config());
     tls.alpn_protocols = vec![PROTOCOL.into()];
     let (tls, members) = (Arc::new(tls), &supervisor.config.args.members);
@@ -115,7 +116,15 @@ pub(super) async fn hear(supervisor: &Arc<Supervisor>, reports: &[Option<Report>
         match reach_of(supervisor, member).await {
             Ok(Some(reach)) if reach.last == end => match ahead_of(&reach, &heard) {
                 None => return Hearing::HeldBy(end),
-                Some(witness) if end == ends[0].0 => return Hearing::Ahead(witness),
+                Some(witness) if end == ends[0].0 => {
+                    // After another power cut that witness may be late.
+                    if waits(me)
+                        && let Err(error) = supervisor.data.lock().set_witnessed(&heard)
+                    {
+                        tracing::debug!("cannot write to --dir: {error}");
+                    }
+                    return Hearing::Ahead(witness);
+                }
                 Some(_) => break,
             },
             Ok(_) => return Hearing::Open(format!("{name} is reading its log")),
