@@ -154,3 +154,18 @@ fn hundreds_of_terms_share_one_transaction_and_no_port() {
     let all = Vec::from_iter(vms.iter().flat_map(|vm| ranges(&rig, vm)));
     assert_eq!(std::collections::BTreeSet::from_iter(blocks(&all)).len(), blocks(&all).count());
 }
+
+#[test]
+fn a_vm_grows_after_many_terms_as_it_does_after_none() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    for nonce in 1..=30 {
+        draw(&mut rig, &vm, 7, nonce);
+        for ports in [1_024, 2_048, 4_096, 8_192] {
+            let grow = request(&rig, &vm, RangeNeed::Grow { ports });
+            rig.run(0, plain(grow));
+        }
+        let active = ranges(&rig, &vm).into_iter().filter(|it| it.state == RangeState::Active);
+        let ports: usize = active.map(|it| (it.first..=it.last).len()).sum();
+        assert_eq!(ports, 8_192, "term {nonce}");
+    }
+}
