@@ -87,7 +87,18 @@ impl Links {
 
     /// An agent's answer, from whichever relay has it.
     pub async fn query(&self, host: HostId, body: &str) -> Option<String> {
-        let question = |id| FromApi::Query { id, host, body: body.to_owned() };
+        self.query_named(host, ("", None), body).await
+    }
+
+    /// The same, also if either side has started without the store. See [`FromApi::Query`].
+    pub async fn query_named(
+        &self,
+        host: HostId,
+        (name, retirements): (&str, Option<u32>),
+        body: &str,
+    ) -> Option<String> {
+        let question =
+            |id| FromApi::Query { id, host, body: body.into(), name: name.into(), retirements };
         let mut replies = self.ask_all(QUERY_TIME, question);
         loop {
             if let Ok((_, Some(ToApi::Answer { body: Some(body), .. }))) =

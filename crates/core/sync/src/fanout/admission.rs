@@ -63,6 +63,17 @@ impl Fanout {
         self.catalog.enrolled(name).is_some_and(|(_, role)| role == HostRole::Gateway)
     }
 
+    /// The stream for an operator's question. Whoever has the fleet judges the certificate: this relay, or else
+    /// the API server, by its count of `retirements`. If neither has it, the agent might be a thief.
+    pub fn stream_named(&self, name: &str, retirements: Option<u32>) -> Option<StreamId> {
+        if self.catalog.revision > Revision::ZERO {
+            return self.stream_of(self.catalog.enrolled(name)?.0);
+        }
+        let retirements = retirements?;
+        let is_it = |it: &Subscriber| it.name == name && it.retirements >= retirements;
+        self.waiting.iter().copied().find(|it| self.subscribers.get(it).is_some_and(is_it))
+    }
+
     /// A stream ended.
     pub fn close(&mut self, stream: StreamId) {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };

@@ -38,6 +38,12 @@ pub enum FromApi {
         /// JSON.
         #[schema(3)]
         body: String,
+        /// That agent's name, for a relay or a server that has started without the store. It may be empty.
+        #[schema(4)]
+        name: String,
+        /// How often that name has been retired. `None` if the server lacks the fleet, and so knows no `host`.
+        #[schema(5)]
+        retirements: Option<u32>,
     },
     /// A report has arrived. It is sent a few times a second.
     #[schema(4)]

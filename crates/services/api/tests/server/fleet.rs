@@ -47,7 +47,7 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
                     | FromApi::Hurry(_)
                     | FromApi::Unknown => {}
                     FromApi::Lags { id } => put_message(&mut output, &ToApi::Lags { id, hosts }),
-                    FromApi::Query { id, host, body } => {
+                    FromApi::Query { id, host, body, .. } => {
                         let body = Some(body).filter(|_| host == agent);
                         put_message(&mut output, &ToApi::Answer { id, body });
                     }

@@ -1,7 +1,7 @@
 //! Enrolling, listing, removing and questioning hosts.
 
 use axum::Json;
-use meshgate_model::{Host, HostRole};
+use meshgate_model::{Host, HostId, HostRole};
 use meshgate_neutron::{Error, Response, Tenant, state::Port};
 use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::operator::{Hosts, Join, NameStatus, PreparedMove};
@@ -153,11 +153,20 @@ pub(super) async fn query(mut operator: Operator) -> Result<Reply, Reply> {
     server.audit.log(server.entry(Event::Query, parts).by(principal).asking(asked.clone()));
     let view = match server.engine.latest().filter(|view| view.host(host).is_some()) {
         Some(view) => view,
-        None => server.engine.current().await?,
+        None => match server.engine.current().await {
+            Ok(view) => view,
+            // A relay may know the name. No agent has this id.
+            Err(error) => {
+                let view = server.engine.latest().unwrap_or_default();
+                let answer =
+                    server.ask_agent(&view, (HostId(0), host), asked).await.ok_or(error)?;
+                return Ok(Response::raw(200, answer.into_bytes()).into());
+            }
+        },
     };
     let unknown = || Error::new(404, "HostNotFound", format!("Host {host} is not enrolled."));
     let (id, _) = view.host(host).ok_or_else(unknown)?;
-    let answer = server.ask_agent(&view, id, asked).await.ok_or_else(|| {
+    let answer = server.ask_agent(&view, (id, host), asked).await.ok_or_else(|| {
         let message = format!("The agent of {host} does not answer. See `meshgate status`.");
         Error::new(503, "HostUnreachable", message)
     })?;

@@ -64,11 +64,12 @@ impl Server {
     pub(crate) async fn ask_agent(
         &self,
         view: &View,
-        agent: HostId,
+        (agent, name): (HostId, &str),
         mut question: Value,
     ) -> Option<String> {
         replace_ids(&mut question, &|id| Some(view.imported(id)?.uuid()));
-        let text = self.links.query(agent, &question.to_string()).await?;
+        let named = (name, view.host(name).map(|_| view.retirements(name)));
+        let text = self.links.query_named(agent, named, &question.to_string()).await?;
         let kept = |id| Some(view.uuid(ObjectRef::from_uuid(id)?)).filter(|&kept| kept != id);
         let mut answer = serde_json::from_str(&text).unwrap_or_default();
         Some(if replace_ids(&mut answer, &kept) > 0 { answer.to_string() } else { text })

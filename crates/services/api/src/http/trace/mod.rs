@@ -212,7 +212,8 @@ impl Server {
         packet: TraceQuery,
     ) -> Result<Trace, Error> {
         let answer =
-            timeout(AGENT_TIME, self.ask_agent(view, id, json!(Query::Trace(packet)))).await;
+            timeout(AGENT_TIME, self.ask_agent(view, (id, name), json!(Query::Trace(packet))))
+                .await;
         match answer.ok().flatten().and_then(|it| serde_json::from_str(&it).ok()) {
             Some(Answer::Trace(trace)) => Ok(trace),
             Some(Answer::Error { message }) => {
