@@ -10,7 +10,8 @@
   - The address of a pair stays in its project while that pair's port is down or unbound.
 - **Tests:** `writer/tests/writes/kept_addresses.rs`, `a_guest_project_announces_only_what_it_has_reserved`, `a_pairs_address_stays_in_its_project_while_its_port_is_down`, and the cases KN1a, KN1b, V9b and BA8c.
 - **Cost:** beside another project's port with a pair or without port security, a port's deletion writes one more record for each address and MAC, and upkeep deletes those a second or two later. A guest project must reserve an address with a port before its VM can announce it. `check-rollback` lists reservations and withheld ports, since an earlier release would never end them.
-- **What remains:** a store that was lost wholly cannot name the erased ports. At a stale host, the network's owner can still announce an address that has just been given to a guest. A restored load balancer is served although its VIP is contested.
+- **A wrong guess** was that the former project may as well go on holding the address. The simulator showed a host that kept a reservation after its end, and so let that project's guest announce the next project's address. A guest project's reservation is now nobody's, unless one of its ports has a pair for that address.
+- **What remains:** a store that was lost wholly cannot name the erased ports. After any restore, an erased port's reservation comes about a second after the epoch. At a stale host, the network's owner can still announce an address that has just been given to a guest. A restored load balancer is served although its VIP is contested.
 
 ## The designs that were weighed
 

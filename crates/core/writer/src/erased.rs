@@ -61,7 +61,9 @@ fn erased(old: &Tenant, new: Option<&Tenant>, at: Version) -> Vec<(ReleaseKey, R
             it.placed_at == port.placed_at && it.object.own_hosts().eq(port.object.own_hosts())
         };
         let lost = releases::lost(port, new.and_then(|it| it.get(id)).filter(has_stayed));
-        releases::given_up(old, &port.object, lost, port.object.own_hosts(), at)
+        let hosts =
+            Vec::from_iter(releases::users(old, port, &lost).flat_map(|it| it.object.own_hosts()));
+        releases::given_up(old, &port.object, lost, hosts.into_iter(), at)
     });
     let balancers = |tenant: &Tenant| {
         let ports = tenant.all::<Balancer>().filter_map(|(_, it)| tenant.get(it.object.port));

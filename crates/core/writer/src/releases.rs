@@ -119,15 +119,24 @@ pub(crate) fn of_port(
     (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    let (port, lost) = (&old.object, lost(old, tenant.get(id)));
-    // An idle port has no host, but those of the VMs that may hold its address deliver that.
+    let lost = lost(old, tenant.get(id));
+    let hosts = users(tenant, old, &lost).flat_map(|it| view.possible_hosts(tenant.id(), it));
+    let hosts = Vec::from_iter(hosts);
+    given_up(tenant, &old.object, lost, hosts.into_iter(), at)
+}
+
+/// The ports whose hosts deliver what `old` has `lost`. An idle port has no host, but the VMs that may hold its address have.
+pub(crate) fn users<'a>(
+    tenant: &'a Tenant,
+    old: &'a Port,
+    lost: &[Held],
+) -> impl Iterator<Item = &'a Port> {
+    let port = &old.object;
     let reserved = port.fixed_ips.iter().map(|it| it.address).filter(|_| port.binding.is_none());
     let holders = (reserved.filter(|&it| lost.contains(&Held::Address(it))))
         .flat_map(|it| tenant.find::<Port>(Key::Paired(port.network, it)))
         .filter(|it| it.1.object.project() == port.project());
-    let ports = holders.map(|it| it.1).chain([old]);
-    let hosts = Vec::from_iter(ports.flat_map(|it| view.possible_hosts(tenant.id(), it)));
-    given_up(tenant, port, lost, hosts.into_iter(), at)
+    holders.map(|it| it.1).chain([old])
 }
 
 /// What a deleted load balancer on this port has given up. Every host of the tenant balances by itself.

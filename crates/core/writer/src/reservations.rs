@@ -16,7 +16,7 @@ use crate::releases::{self, Held, Releases};
 /// An address or a MAC, after its network.
 pub(crate) type Item = (Id, Held);
 
-/// The project that it should be reserved for. If several have had it, that is none of them.
+/// The project that it should be reserved for. The fleet's tenant stands for none.
 fn wanted(tenant: &Tenant, releases: &Releases, (network, held): Item) -> Option<TenantId> {
     let pending = releases::of(releases, held, Some(tenant.object_ref(network)));
     let projects = pending.filter(|it| !it.1.hosts.is_empty()).map(|it| it.0.project);
@@ -30,7 +30,19 @@ fn wanted(tenant: &Tenant, releases: &Releases, (network, held): Item) -> Option
     let is_public = matches!(held, Held::Address(it) if it.is_ipv4())
         && tenant.get(network).is_some_and(|it: &Network| it.external);
     let is_free = || releases::ports_with(tenant, (network, held)).next().is_none();
-    (has_rival && held != Held::Segment && !is_public && is_free()).then_some(project)
+    let is_wanted = has_rival && held != Held::Segment && !is_public && is_free();
+    is_wanted.then(|| if grants_more(tenant, (network, held), project) { TenantId::FLEET } else { project })
+}
+
+/// Whether a reservation would let the project's guests announce what they otherwise could not. A host that missed its
+/// end would go on allowing that.
+fn grants_more(tenant: &Tenant, (network, held): Item, project: TenantId) -> bool {
+    let Held::Address(address) = held else { return false };
+    let subnet = tenant.subnet_within(network, address.into());
+    let mut paired = tenant.find::<Port>(Key::Paired(network, address));
+    project != tenant.id()
+        && subnet.is_some_and(|it| !it.1.object.is_automatic())
+        && paired.all(|it| it.1.object.project().guest() != Some(project))
 }
 
 fn stored(tenant: &Tenant, (network, held): Item) -> Option<(Id, TenantId)> {

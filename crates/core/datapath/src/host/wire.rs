@@ -44,6 +44,12 @@ pub fn decide(
         effects.extend(missed.map(|it| SideEffect::Address(port, AddressEvent::Missed(it))));
         return Ok(Some(NOT_FOR_IT));
     }
+    if is_addressed
+        && let Some((own, packet)) = ports.get(port.id).zip(frame.packet())
+        && view.tenant.is_misdirected(own, packet.source(), packet.destination())
+    {
+        return Err(DropReason::NoSuchAddress);
+    }
     let discovery = Discovery::of(link, frame)?;
     // Another port's unicast would have come through the tunnel.
     if sender.is_some() && ports.has_own_mac(port.id, link.destination)

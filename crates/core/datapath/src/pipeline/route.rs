@@ -42,6 +42,14 @@ pub fn from_vm<'a>(
     {
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
     }
+    if let Ok(RoutePath { destination: Destination::Port(port), hops: 0, .. }) = path
+        && view.tenant.is_misdirected(port, meta.key.source, destination)
+    {
+        let owner = view.tenant.ports.exact_owner(view.port.network, destination);
+        let link =
+            Ethernet { destination: owner.ok_or(RouteError::Nobody(destination))?.1, ..link };
+        return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
+    }
     // That port's host would refuse it. Only this one can correct the guest's cache.
     if let Ok(RoutePath { destination: Destination::Port(port), hops: 0, .. }) = path
         && !view.tenant.may_have(port, destination)
@@ -151,7 +159,11 @@ pub fn check_stale(
         let may_be_senders =
             !sender.has_port_security() || tenant.ports.has_own_mac(sender.id(), link.source);
         let is_routed = tenant.interfaces.with_mac(network, link.source, destination).is_some();
-        may_be_senders && !is_routed && taker.is_some_and(|port| port.id() == view.id)
+        may_be_senders
+            && !is_routed
+            && taker.is_some_and(|port| {
+                port.id() == view.id && !tenant.is_misdirected(port, meta.key.source, destination)
+            })
     };
     let pinned_to = may_be_pinned(meta).then_some(view.id);
     let is_same =

@@ -342,6 +342,18 @@ impl Tenant {
         !port.has_port_security() || self.ports.has_address(port.id(), address)
     }
 
+    /// Whether a frame that is switched to this port is for another project's address. Its sender's cache is stale, unless
+    /// it is on another subnet of that network, and so may use the port as its gateway.
+    #[inline]
+    pub fn is_misdirected(&self, port: PortEntry, source: IpAddr, destination: IpAddr) -> bool {
+        let may_need_gateway = || {
+            self.subnet_holding(port.network(), source).is_some_and(|it| !it.contains(&destination))
+        };
+        (!port.has_port_security() || self.ports.has_forwarders())
+            && self.ports.is_anothers(port, destination)
+            && !may_need_gateway()
+    }
+
     /// The port that has `address` as a fixed or virtual IP, on one of the router's own subnets.
     pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
         self.port_with(self.interface_towards(router, address)?.network, address)

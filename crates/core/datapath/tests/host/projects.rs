@@ -315,3 +315,32 @@ fn a_pairs_address_stays_in_its_project_while_its_port_is_down() {
     announce(&mut world, owners, "10.0.0.100", mac);
     assert_eq!(world.ask(client, "10.0.0.100"), None);
 }
+
+#[test]
+fn a_stale_cache_brings_no_packet_for_another_projects_address_to_a_pair() {
+    for (project, pair) in [(RED, "10.0.0.100/32"), (RED, "0.0.0.0/0"), (BLUE, "0.0.0.0/0")] {
+        let mut world = World::new();
+        let (client, former) =
+            (world.vm_of(RED, 0, "10.0.0.5"), world.vm_of(project, 1, "10.0.0.6"));
+        world.add_pair(former, pair, None);
+        let cached = world.mac(former);
+        assert_eq!(send(&mut world, client, cached, "10.0.0.100"), [former]);
+        let heir = world.vm_of(GREEN, 2, "10.0.0.100");
+        assert_ne!(send(&mut world, client, cached, "10.0.0.100"), [former], "{pair}");
+        let new_flow = udp_frame((world.mac(client), cached), "10.0.0.5:8", "10.0.0.100:9", b"");
+        assert_eq!(world.emit(client, &new_flow), [heir], "{pair}");
+        world.edit(|cloud| cloud.port(heir).binding = None);
+        assert_eq!(send(&mut world, client, cached, "10.0.0.100"), [], "{pair}");
+    }
+}
+
+#[test]
+fn a_stale_sender_brings_no_packet_for_another_projects_address_to_a_pair() {
+    let mut world = World::new();
+    let (client, former) = (world.vm_of(GREEN, 0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.add_pair(former, "0.0.0.0/0", None);
+    world.cut(0, true);
+    world.vm_of(GREEN, 2, "10.0.0.100");
+    let cached = world.mac(former);
+    assert_eq!(send(&mut world, client, cached, "10.0.0.100"), []);
+}

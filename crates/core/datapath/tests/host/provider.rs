@@ -452,3 +452,17 @@ fn a_segment_in_doubt_is_bridged_only_by_a_host_that_has_carried_it_all_along() 
         assert_eq!(world.wire.len(), 1, "{was_deleted}");
     }
 }
+
+#[test]
+fn a_machines_stale_cache_brings_no_packet_for_another_projects_address_to_a_vm() {
+    for is_secured in [true, false] {
+        let (mut world, red, _) = red_and_green();
+        world.add_pair(red, "0.0.0.0/0", None);
+        world.edit(|cloud| cloud.port(red).port_security = is_secured);
+        let frames = ["10.0.0.1:9", "203.0.113.7:9"]
+            .map(|from| udp_frame((MACHINE, world.mac(red)), from, "10.0.0.100:9", b""));
+        assert!(frames.iter().all(|it| world.emit_on_wire(it) == [red]));
+        world.vm_of(GREEN, 2, "10.0.0.100");
+        assert!(frames.iter().all(|it| world.emit_on_wire(it).is_empty()), "{is_secured}");
+    }
+}

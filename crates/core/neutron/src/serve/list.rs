@@ -135,11 +135,7 @@ fn choose_default_order(
 ) -> Option<SortKey> {
     let projects = possible_guests(reader, of);
     let home = directory::tenant_id(projects.first()?);
-    page.default_order = match is_by_age(reader, of) {
-        true => DefaultOrder::Age,
-        false if projects.len() > 1 => DefaultOrder::PlaceForNow,
-        false => DefaultOrder::Place,
-    };
+    page.default_order = if is_by_age(reader, of) { DefaultOrder::Age } else { DefaultOrder::PlaceForNow };
     let (marker, link) =
         (page.marker.as_ref().map(|it| it.0), reader.request.query.last(MARKER_TIME));
     let linked = |marker| {
@@ -147,12 +143,9 @@ fn choose_default_order(
         time.parse().ok().filter(|_| directory::locate(reader.cloud, id) == Some(marker))
     };
     let age = marker.and_then(|it| created_at(reader, it).or_else(|| linked(it)));
-    let needs_age = match page.default_order {
-        DefaultOrder::Age => true,
-        // The marker may have been the last reason for the order of age.
-        DefaultOrder::PlaceForNow => link.is_none(),
-        DefaultOrder::Place => marker.is_some_and(|it| it.tenant != home),
-    };
+    // Without a link, a marker in another tenant may have been the last reason for the order of age.
+    let needs_age = page.default_order == DefaultOrder::Age
+        || link.is_none() && (projects.len() > 1 || marker.is_some_and(|it| it.tenant != home));
     page.marker.take_if(|_| needs_age && age.is_none());
     let marker = age.unwrap_or_default().to_be_bytes()[..].into();
     (page.default_order == DefaultOrder::Age).then_some(SortKey {

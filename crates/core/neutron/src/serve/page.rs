@@ -25,7 +25,7 @@ pub type Row = (ObjectRef, Value);
 pub enum DefaultOrder {
     /// By tenant and id.
     Place,
-    /// The same, for several projects. One of them may get a resource in another's tenant before the next page.
+    /// The same, for a project that may get a resource in another's tenant before the next page.
     PlaceForNow,
     /// By `created_at`.
     Age,

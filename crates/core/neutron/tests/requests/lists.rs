@@ -247,3 +247,14 @@ fn a_page_after_a_deleted_marker_repeats_no_row() {
         all.as_array().unwrap()[3..6]
     );
 }
+
+#[test]
+fn pages_keep_their_order_although_the_project_gets_its_first_port_on_a_shared_network() {
+    let (mut api, made) = bobs_ports(&[]);
+    let first = api.get("ports?limit=3");
+    let shared = api.get("networks?shared=True")["networks"][0]["id"].take();
+    api.port(&text(&shared));
+    let link = text(&first["ports_links"][0]["href"]).replace("limit=3", "limit=9");
+    let rest = column(&api.get(&format!("ports?{}", link.split_once('?').unwrap().1))["ports"], "id");
+    assert!(made[3..].iter().all(|it| rest.as_array().unwrap().contains(&json!(it))));
+}

@@ -25,6 +25,8 @@ fn keepers(rig: &Rig, held: &Value) -> Vec<Project> {
     ports.filter(has).map(|it| it.project()).collect()
 }
 
+const NOBODY: Project = Project::Guest(TenantId::FLEET);
+
 fn guest(project: &str) -> Project {
     Project::Guest(TenantId::of_project(project))
 }
@@ -51,10 +53,10 @@ fn hosts_keep_a_released_address_and_mac_for_their_project_until_the_release_is_
             assert_eq!(kept(rig), [[], []]);
             add_rival(rig, network);
         }
-        assert_eq!(kept(rig), [[guest("red")]; 2]);
+        assert_eq!(kept(rig), [[NOBODY], [guest("red")]]);
         rig.servers[0] = rig.boot(0);
         (0..20).for_each(|_| hear(rig, &OTHER));
-        assert_eq!(kept(rig), [[guest("red")]; 2]);
+        assert_eq!(kept(rig), [[NOBODY], [guest("red")]]);
         (0..2).for_each(|_| hear(rig, &BOTH));
         assert_eq!(kept(rig), [[], []]);
     }
@@ -70,7 +72,7 @@ fn a_port_that_takes_a_reserved_address_back_is_the_only_one_with_it() {
     assert_eq!(keepers(rig, &address), [guest("red")]);
     // That port had no host, but the first one's may still deliver the address.
     delete(rig, "port", &again);
-    assert_eq!(keepers(rig, &address), [guest("red")]);
+    assert_eq!(keepers(rig, &address), [NOBODY]);
 }
 
 #[test]
@@ -83,11 +85,11 @@ fn a_release_that_an_earlier_release_or_a_restore_has_saved_is_reserved_too() {
     let reservations = Vec::from_iter(tenant(rig, "admin").ids(Key::Kind(Kind::Reservation)));
     damage(rig, "admin", reservations.into_iter().map(|it| (it, None)).collect());
     hear(rig, &OTHER);
-    assert_eq!(keepers(rig, &address), [guest("red")]);
+    assert_eq!(keepers(rig, &address), [NOBODY]);
 
     let (_, erased) = vm(rig, "green", network);
     restore(rig, &backup);
-    assert_eq!([&address, &erased].map(|it| keepers(rig, it)), [[guest("red")], [guest("green")]]);
+    assert_eq!([&address, &erased].map(|it| keepers(rig, it)), [[NOBODY]; 2]);
 }
 
 #[test]
@@ -209,4 +211,47 @@ fn a_full_store_takes_a_write_that_only_gives_up_a_pair() {
     let (_, made) = run(rig, post("admin", "port", port));
     crate::limits::report_size(rig, 10 << 20);
     assert_eq!(run(rig, put("port", &made, json!({"allowed_address_pairs": []}))).0, 200);
+}
+
+#[test]
+fn a_virtual_ip_goes_to_no_other_project_while_its_holders_host_may_deliver_it() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.77"));
+    let (holder, _) = vm(rig, "red", network);
+    let pairs = |pairs| put("port", &holder, json!({"allowed_address_pairs": pairs}));
+    run(rig, pairs(json!([{"ip_address": address}])));
+    assert_eq!(run(rig, port("blue", network, Some(&address))).0, 409);
+    run(rig, pairs(json!([])));
+    hear(rig, &OTHER);
+    assert_eq!(run(rig, port("blue", network, Some(&address))).0, 409);
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, port("blue", network, Some(&address))).0, 201);
+}
+
+#[test]
+fn a_restore_that_erases_a_virtual_ips_port_waits_for_its_holders_host() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.77"));
+    let (holder, _) = vm(rig, "red", network);
+    run(rig, put("port", &holder, json!({"allowed_address_pairs": [{"ip_address": address}]})));
+    let backup = rig.store.clone();
+    assert_eq!(run(rig, port("red", network, Some(&address))).0, 201);
+    restore(rig, &backup);
+    let is_released = |it: &(String, _)| it.0.starts_with("release/10.0.0.77/");
+    assert!(rig.store.snapshot().globals.iter().any(is_released));
+}
+
+#[test]
+fn a_virtual_ip_stays_with_its_other_holder_when_one_is_deleted() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.77"));
+    add_rival(rig, network);
+    let holders = [(); 2].map(|()| vm(rig, "red", network).0);
+    for it in &holders {
+        run(rig, put("port", it, json!({"allowed_address_pairs": [{"ip_address": address}]})));
+    }
+    for (holder, keeper) in holders.iter().zip([guest("red"), NOBODY]) {
+        delete(rig, "port", holder);
+        assert_eq!(keepers(rig, &address), [keeper]);
+    }
 }

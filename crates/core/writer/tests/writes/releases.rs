@@ -156,10 +156,15 @@ fn a_virtual_ip_whose_holder_stays_is_withheld_while_that_ones_host_is_cut_off()
         assert_eq!(run(rig, pair(&holder, address)).0, 200);
         hear(rig, &BOTH);
         delete(rig, "port", &reserving);
-        for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        let is_released = |it: &(String, _)| it.0.contains(address.as_str().unwrap()) && it.0.starts_with("release/");
+        for (hosts, is_withheld) in [(&OTHER[..], true), (&BOTH, false)] {
             (0..10).for_each(|_| hear(rig, hosts));
-            assert_eq!(run(rig, port("green", network, Some(address))).0, status, "{address}");
+            assert_eq!(rig.store.snapshot().globals.iter().any(is_released), is_withheld);
+            assert_eq!(run(rig, port("green", network, Some(address))).0, 409, "{address}");
         }
+        run(rig, put("port", &holder, json!({"allowed_address_pairs": []})));
+        (0..10).for_each(|_| hear(rig, &BOTH));
+        assert_eq!(run(rig, port("green", network, Some(address))).0, 201, "{address}");
     }
 }
 

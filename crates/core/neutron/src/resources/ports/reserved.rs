@@ -55,7 +55,7 @@ fn is_named_elsewhere(edit: &Edit<'_>, project: TenantId, address: IpAddr) -> bo
 }
 
 /// Whether a port may be given a free address that nobody has asked for. Only an admin or the network's owner
-/// can ask, and may know better than a route or a pair.
+/// can ask, and may know better than a route or a DHCP option.
 pub(super) fn may_draw(edit: &Edit<'_>, project: Project, ip: FixedIp, draw: Draw) -> bool {
     !is_named(edit, project, ip, draw) && withheld(edit, project, ip).is_none()
 }
@@ -104,12 +104,37 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
         let message = format!("The mac address {mac} is still in use. {}", why.explain(caller));
         return Err(Error::conflict("MacAddressInUse", message));
     }
+    new.iter().try_for_each(|ip| require_unheld(edit, &port.object, ip.address, caller))?;
     let fixed = new.iter().map(|&&ip| (ip.address, withheld(edit, project, ip)));
     let single = pairs.iter().filter(|it| **it == it.addr().into()).map(|it| it.addr());
     let paired = single.map(|it| {
         (it, delivered(edit, Reusable::Private(network, it), port.object.holder_of(it, tenant)))
     });
     fixed.chain(paired).try_for_each(|(address, why)| refuse(address, why, caller))
+}
+
+/// Another project's VM may hold an address by a pair, and its host would go on delivering that if it missed this write.
+/// Removing the pair is a release, which waits for that host. An import brings only what Neutron has allowed.
+fn require_unheld(
+    edit: &Edit<'_>,
+    port: &meshgate_model::Port,
+    address: IpAddr,
+    caller: &Caller,
+) -> Result<()> {
+    if edit.is_import || port.project() == Project::Owner && edit.guests.is_empty() {
+ return Ok(());
+ }
+    let mut paired = edit.find::<Port>(Key::Paired(port.network, address));
+    let holder =
+        paired.find(|it| it.1.object.project() != port.project() && it.1.object.binding.is_some());
+    let Some((id, _)) = holder else { return Ok(()) };
+    let sees_it = caller.is_admin() || caller.project == edit.head().project;
+    let which = if sees_it { format!("Port {}", edit.uuid(id)) } else { "A port".into() };
+    let message = format!(
+        "IP address {address} is still in use. {which} of another project has an address pair for it, or has announced \
+         it. Remove that pair first."
+    );
+    Err(Error::conflict("IpAddressInUse", message))
 }
 
 fn refuse(address: IpAddr, why: Option<Withheld>, caller: &Caller) -> Result<()> {
