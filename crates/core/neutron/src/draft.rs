@@ -144,12 +144,13 @@ impl Draft {
         self.tenant.head.version = self.version();
         self.touched.sort_unstable();
         self.touched.dedup();
-        let differs = |id: &Id| self.before.resource(*id) != self.tenant.resource(*id);
         let written = self.tenant.head.version;
         let stored = |resource: &Resource| Record { written, ..resource.to_record() };
-        let records: Vec<_> = (self.touched.iter().copied().filter(differs))
-            .map(|id| (id, self.tenant.resource(id).map(stored)))
-            .collect();
+        let changed = |&id: &Id| {
+            let new = self.tenant.resource(id);
+            (self.before.resource(id) != new).then(|| (id, new.map(stored)))
+        };
+        let records = Vec::from_iter(self.touched.iter().filter_map(changed));
         // An id that was handed out must be saved even if its resource has come and gone.
         if records.is_empty() && self.tenant.head.last_id == self.before.head.last_id {
             return (self.before, None);

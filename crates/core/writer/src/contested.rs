@@ -12,10 +12,18 @@ use crate::{
     releases::{self, Held, ReleaseKey},
 };
 
-/// What leads to a port, each with the tenant in whose name it is held.
-fn holdings(tenant: TenantId, port: &Port) -> impl Iterator<Item = (Held, TenantId)> {
-    let all = releases::lost(port, None).into_iter().filter(|&it| it != Held::Segment);
-    all.map(move |held| (held, held.holder(&port.object, tenant)))
+/// What leads to a port, each with the tenant in whose name it is held. Several projects may share a pair's MAC.
+fn holdings<'a>(
+    tenant: &'a Tenant,
+    (id, port): (Id, &'a Port),
+) -> impl Iterator<Item = (Held, TenantId)> {
+    let leads_to_it = move |&held: &Held| match held {
+        Held::Address(_) => releases::has_right_to(tenant, (id, port), held),
+        Held::Mac(mac) => mac == port.object.mac,
+        Held::Segment => false,
+    };
+    let all = releases::lost(port, None).into_iter().filter(leads_to_it);
+    all.map(move |held| (held, held.holder(&port.object, tenant.id())))
 }
 
 /// The ports that have it as their own, or by a pair.
@@ -52,7 +60,7 @@ impl View {
 
     fn has_gone_to_another(&self, live: &Tenant, id: Id, port: &Port) -> bool {
         let network = port.object.network;
-        holdings(live.id(), port).any(|(held, holder)| {
+        holdings(live, (id, port)).any(|(held, holder)| {
             let mut users = users(live, network, held);
             let has_kept =
                 live.get(id).is_some_and(|it| !releases::lost(port, Some(it)).contains(&held));
@@ -77,12 +85,12 @@ impl View {
         key: &ReleaseKey,
     ) -> impl Iterator<Item = (Id, &'a Port)> {
         let users = users(tenant, key.network.id, key.held);
-        users.filter(move |it| is_running(it.1) && self.is_contested(tenant, it.1))
+        users.filter(move |it| is_running(it.1) && self.is_contested(tenant, *it))
     }
 
-    fn is_contested(&self, tenant: &Tenant, port: &Port) -> bool {
+    fn is_contested(&self, tenant: &Tenant, (id, port): (Id, &Port)) -> bool {
         let network = Some(tenant.object_ref(port.object.network));
-        holdings(tenant.id(), port).any(|(held, holder)| {
+        holdings(tenant, (id, port)).any(|(held, holder)| {
             releases::of(&self.releases, held, network).any(|(key, it)| {
                 key.erased_by != Epoch::default()
                     && key.project != holder
@@ -97,7 +105,7 @@ impl View {
         tenant: &'a Tenant,
     ) -> impl Iterator<Item = (Id, &'a Port)> {
         let withheld = tenant.find(Key::Withheld).take_while(|_| self.restore_awaits.is_none());
-        withheld.filter(move |it| !self.is_contested(tenant, it.1))
+        withheld.filter(move |it| !self.is_contested(tenant, *it))
     }
 
     /// The ports of a tenant that should be withheld and are not, or the reverse, as they should be.

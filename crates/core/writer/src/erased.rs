@@ -60,7 +60,8 @@ fn erased(old: &Tenant, new: Option<&Tenant>, at: Version) -> Vec<(ReleaseKey, R
         let has_stayed = |it: &&Port| {
             it.placed_at == port.placed_at && it.object.own_hosts().eq(port.object.own_hosts())
         };
-        let lost = releases::lost(port, new.and_then(|it| it.get(id)).filter(has_stayed));
+        let mut lost = releases::lost(port, new.and_then(|it| it.get(id)).filter(has_stayed));
+        lost.retain(|&it| releases::has_right_to(old, (id, port), it));
         let hosts =
             Vec::from_iter(releases::users(old, port, &lost).flat_map(|it| it.object.own_hosts()));
         releases::given_up(old, &port.object, lost, hosts.into_iter(), at)

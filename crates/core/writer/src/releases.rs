@@ -119,13 +119,41 @@ pub(crate) fn of_port(
     (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    let lost = lost(old, tenant.get(id));
+    let mut lost = lost(old, tenant.get(id));
+    lost.retain(|&it| has_right_to(tenant, (id, old), it));
     let hosts = users(tenant, old, &lost).flat_map(|it| view.possible_hosts(tenant.id(), it));
     let hosts = Vec::from_iter(hosts);
     given_up(tenant, &old.object, lost, hosts.into_iter(), at)
 }
 
+/// A pair gives its port nothing that is another project's by a better right.
+pub(crate) fn has_right_to(tenant: &Tenant, (id, port): (Id, &Port), held: Held) -> bool {
+    let port = &port.object;
+    let is_others = |it: &Port| it.object.project() != port.project();
+    let is_own = match held {
+        Held::Segment => true,
+        Held::Mac(mac) => mac == port.mac,
+        Held::Address(it) => {
+            port.borrowed.contains(&it) || port.fixed_ips.iter().any(|ip| ip.address == it)
+        }
+    };
+    if is_own {
+        return true;
+    }
+    match (ports_with(tenant, (port.network, held)).next(), held) {
+        (Some((_, reserving)), _) => !is_others(reserving),
+        (None, Held::Address(address)) => {
+            let mut paired = tenant.find::<Port>(Key::Paired(port.network, address));
+            let oldest = paired
+                .find(|(other, it)| *other < id && it.object.up && it.object.binding.is_some());
+            !oldest.is_some_and(|it| is_others(it.1))
+        }
+        (None, _) => true,
+    }
+}
+
 /// The ports whose hosts deliver what `old` has `lost`. An idle port has no host, but the VMs that may hold its address have.
+/// One with a wider pair may announce that on a host which cannot save its claim.
 pub(crate) fn users<'a>(
     tenant: &'a Tenant,
     old: &'a Port,
@@ -133,10 +161,19 @@ pub(crate) fn users<'a>(
 ) -> impl Iterator<Item = &'a Port> {
     let port = &old.object;
     let reserved = port.fixed_ips.iter().map(|it| it.address).filter(|_| port.binding.is_none());
-    let holders = (reserved.filter(|&it| lost.contains(&Held::Address(it))))
-        .flat_map(|it| tenant.find::<Port>(Key::Paired(port.network, it)))
-        .filter(|it| it.1.object.project() == port.project());
-    holders.map(|it| it.1).chain([old])
+    let holders =
+        reserved.filter(|&it| lost.contains(&Held::Address(it))).flat_map(move |address| {
+            let key = match tenant.has_ties() || port.project().guest().is_some() {
+                true => Key::Announces(port.network, port.project().guest().unwrap_or(tenant.id())),
+                false => Key::Paired(port.network, address),
+            };
+            let may_hold = move |it: &meshgate_model::Port| {
+                !it.port_security || it.address_pairs.iter().any(|it| it.cidr.contains(&address))
+            };
+            let all = tenant.find::<Port>(key).map(|it| it.1);
+            all.filter(move |it| it.object.project() == port.project() && may_hold(&it.object))
+        });
+    holders.chain([old])
 }
 
 /// What a deleted load balancer on this port has given up. Every host of the tenant balances by itself.

@@ -29,9 +29,14 @@ fn wanted(tenant: &Tenant, releases: &Releases, (network, held): Item) -> Option
     // No guest can hold a free IPv4 address of an external network.
     let is_public = matches!(held, Held::Address(it) if it.is_ipv4())
         && tenant.get(network).is_some_and(|it: &Network| it.external);
-    let is_free = || releases::ports_with(tenant, (network, held)).next().is_none();
+    // Hosts keep a pair's MAC from announcers already, and several projects may share one.
+    let is_paired =
+        matches!(held, Held::Mac(it) if tenant.ids(Key::PairedMac(network, it)).next().is_some());
+    let is_free = || !is_paired && releases::ports_with(tenant, (network, held)).next().is_none();
     let is_wanted = has_rival && held != Held::Segment && !is_public && is_free();
-    is_wanted.then(|| if grants_more(tenant, (network, held), project) { TenantId::FLEET } else { project })
+    is_wanted.then(|| {
+        if grants_more(tenant, (network, held), project) { TenantId::FLEET } else { project }
+    })
 }
 
 /// Whether a reservation would let the project's guests announce what they otherwise could not. A host that missed its

@@ -50,6 +50,14 @@ pub fn from_vm<'a>(
             Ethernet { destination: owner.ok_or(RouteError::Nobody(destination))?.1, ..link };
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
     }
+    // Only the owner's own VMs reach it at a free address.
+    if let Ok(RoutePath { destination: Destination::Port(port), .. }) = path
+        && port.project() != view.project()
+        && view.tenant.ports.is_free(port.network(), destination)
+        && !view.tenant.is_first_hop(port.network(), destination)
+    {
+        return Err(RouteError::Nobody(destination));
+    }
     // That port's host would refuse it. Only this one can correct the guest's cache.
     if let Ok(RoutePath { destination: Destination::Port(port), hops: 0, .. }) = path
         && !view.tenant.may_have(port, destination)

@@ -321,14 +321,15 @@ fn a_stale_cache_brings_no_packet_for_another_projects_address_to_a_pair() {
     for (project, pair) in [(RED, "10.0.0.100/32"), (RED, "0.0.0.0/0"), (BLUE, "0.0.0.0/0")] {
         let mut world = World::new();
         let (client, former) =
-            (world.vm_of(RED, 0, "10.0.0.5"), world.vm_of(project, 1, "10.0.0.6"));
+            (world.vm_of(project, 0, "10.0.0.5"), world.vm_of(project, 1, "10.0.0.6"));
         world.add_pair(former, pair, None);
         let cached = world.mac(former);
         assert_eq!(send(&mut world, client, cached, "10.0.0.100"), [former]);
         let heir = world.vm_of(GREEN, 2, "10.0.0.100");
         assert_ne!(send(&mut world, client, cached, "10.0.0.100"), [former], "{pair}");
         let new_flow = udp_frame((world.mac(client), cached), "10.0.0.5:8", "10.0.0.100:9", b"");
-        assert_eq!(world.emit(client, &new_flow), [heir], "{pair}");
+        world.emit(client, &new_flow);
+        assert_eq!([heir, former].map(|it| world.frames_at(it).count()), [1, 0], "{pair}");
         world.edit(|cloud| cloud.port(heir).binding = None);
         assert_eq!(send(&mut world, client, cached, "10.0.0.100"), [], "{pair}");
     }
@@ -343,4 +344,18 @@ fn a_stale_sender_brings_no_packet_for_another_projects_address_to_a_pair() {
     world.vm_of(GREEN, 2, "10.0.0.100");
     let cached = world.mac(former);
     assert_eq!(send(&mut world, client, cached, "10.0.0.100"), []);
+}
+
+#[test]
+fn a_free_address_that_the_owner_uses_gets_no_other_projects_packets() {
+    let mut world = World::new();
+    let owners = world.open_vm_of(BLUE, 0, "10.0.0.5");
+    let [own, guest] =
+        [(BLUE, "10.0.0.6"), (GREEN, "10.0.0.7")].map(|it| world.vm_of(it.0, 0, it.1));
+    let mac = world.mac(owners);
+    announce(&mut world, owners, "10.0.0.100", mac);
+    assert_eq!(send(&mut world, own, mac, "10.0.0.100"), [owners]);
+    assert_eq!(send(&mut world, guest, mac, "10.0.0.100"), []);
+    reserve_for(&mut world, BLUE, "10.0.0.100");
+    assert_eq!(send(&mut world, guest, mac, "10.0.0.100"), [owners]);
 }

@@ -135,7 +135,8 @@ fn choose_default_order(
 ) -> Option<SortKey> {
     let projects = possible_guests(reader, of);
     let home = directory::tenant_id(projects.first()?);
-    page.default_order = if is_by_age(reader, of) { DefaultOrder::Age } else { DefaultOrder::PlaceForNow };
+    page.default_order =
+        if is_by_age(reader, of) { DefaultOrder::Age } else { DefaultOrder::PlaceForNow };
     let (marker, link) =
         (page.marker.as_ref().map(|it| it.0), reader.request.query.last(MARKER_TIME));
     let linked = |marker| {

@@ -26,6 +26,8 @@ pub enum Key {
     Address(Id, IpAddr),
     /// The ports that have [paired](Port::paired) this address on this network.
     Paired(Id, IpAddr),
+    /// The ports that have a pair with this MAC on this network, although it is not their own.
+    PairedMac(Id, Mac),
     /// The routers that have a route by way of this address.
     NextHop(IpAddr),
     /// The subnets and the ports whose guests are told of a server or a next hop at this address.
@@ -315,6 +317,8 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend(object.placed_on().map(Key::Host));
     keys.extend(object.proxy().and(object.binding).map(|it| Key::ProxyOn(it.host.id)));
     keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
+    let macs = object.address_pairs.iter().map(|it| it.mac).filter(|&it| it != object.mac);
+    keys.extend(BTreeSet::from_iter(macs).into_iter().map(|it| Key::PairedMac(object.network, it)));
     let is_absent = |address| port.others_servers.contains(&NamedServer { address, holder: None });
     let server_key = |it| if is_absent(it) { Key::AbsentServer(it) } else { Key::Server(it) };
     keys.extend(port.servers().into_iter().map(server_key));

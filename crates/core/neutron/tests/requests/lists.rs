@@ -255,6 +255,7 @@ fn pages_keep_their_order_although_the_project_gets_its_first_port_on_a_shared_n
     let shared = api.get("networks?shared=True")["networks"][0]["id"].take();
     api.port(&text(&shared));
     let link = text(&first["ports_links"][0]["href"]).replace("limit=3", "limit=9");
-    let rest = column(&api.get(&format!("ports?{}", link.split_once('?').unwrap().1))["ports"], "id");
+    let rest =
+        column(&api.get(&format!("ports?{}", link.split_once('?').unwrap().1))["ports"], "id");
     assert!(made[3..].iter().all(|it| rest.as_array().unwrap().contains(&json!(it))));
 }

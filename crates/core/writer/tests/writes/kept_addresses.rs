@@ -255,3 +255,44 @@ fn a_virtual_ip_stays_with_its_other_holder_when_one_is_deleted() {
         assert_eq!(keepers(rig, &address), [keeper]);
     }
 }
+
+fn set_pair(rig: &mut Rig, port: &Value, pair: &Value) {
+    assert_eq!(run(rig, put("port", port, json!({"allowed_address_pairs": [pair]}))).0, 200);
+}
+
+#[test]
+fn a_deleted_pair_reserves_nothing_that_another_project_still_has() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let pair = json!({"ip_address": "10.0.0.77", "mac_address": "00:00:5e:00:01:33"});
+    let ports = ["red", "blue"].map(|it| vm(rig, it, network).0);
+    ports.iter().for_each(|it| set_pair(rig, it, &pair));
+    delete(rig, "port", &ports[1]);
+    hear(rig, &OTHER);
+    assert_eq!(["ip_address", "mac_address"].map(|it| keepers(rig, &pair[it])), [[], []]);
+}
+
+#[test]
+fn a_restore_that_erases_a_pair_without_a_right_sets_no_port_down() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let ((_, address), (other, _)) = (vm(rig, "red", network), vm(rig, "green", network));
+    let backup = rig.store.clone();
+    set_pair(rig, &other, &json!({"ip_address": address}));
+    restore(rig, &backup);
+    assert_eq!(tenant(rig, "admin").ids(Key::Withheld).count(), 0);
+}
+
+#[test]
+fn an_idle_ports_address_waits_for_the_host_of_a_wide_pair() {
+    let rig = &mut start();
+    let ((network, _), address) = (&shared(rig, private()), json!("10.0.0.77"));
+    let (standby, _) = vm(rig, "red", network);
+    set_pair(rig, &standby, &json!({"ip_address": "10.0.0.64/26"}));
+    let (_, idle) = run(rig, port("red", network, Some(&address)));
+    delete(rig, "port", &idle);
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        (0..10).for_each(|_| hear(rig, hosts));
+        assert_eq!(run(rig, port("blue", network, Some(&address))).0, status);
+    }
+}

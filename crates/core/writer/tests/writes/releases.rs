@@ -156,7 +156,9 @@ fn a_virtual_ip_whose_holder_stays_is_withheld_while_that_ones_host_is_cut_off()
         assert_eq!(run(rig, pair(&holder, address)).0, 200);
         hear(rig, &BOTH);
         delete(rig, "port", &reserving);
-        let is_released = |it: &(String, _)| it.0.contains(address.as_str().unwrap()) && it.0.starts_with("release/");
+        let is_released = |it: &(String, _)| {
+            it.0.contains(address.as_str().unwrap()) && it.0.starts_with("release/")
+        };
         for (hosts, is_withheld) in [(&OTHER[..], true), (&BOTH, false)] {
             (0..10).for_each(|_| hear(rig, hosts));
             assert_eq!(rig.store.snapshot().globals.iter().any(is_released), is_withheld);

@@ -145,6 +145,12 @@ impl Ports {
             }
     }
 
+    /// Whether the API could give this address to any project. It may just have done so.
+    pub fn is_free(&self, network: Id, address: IpAddr) -> bool {
+        self.allocated.with(network, address).is_some()
+            && self.project_of(network, address).is_none()
+    }
+
     /// Whether a port may send from a MAC: its own, a pair's, or without port security any that is free for its project.
     pub fn may_use_mac(&self, port: PortEntry, mac: Mac) -> bool {
         if mac == port.mac() {

@@ -122,8 +122,8 @@ fn require_unheld(
     caller: &Caller,
 ) -> Result<()> {
     if edit.is_import || port.project() == Project::Owner && edit.guests.is_empty() {
- return Ok(());
- }
+        return Ok(());
+    }
     let mut paired = edit.find::<Port>(Key::Paired(port.network, address));
     let holder =
         paired.find(|it| it.1.object.project() != port.project() && it.1.object.binding.is_some());
