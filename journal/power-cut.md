@@ -126,3 +126,5 @@ Witnesses know revisions, and members know places in the log. Three ways to comp
 The word in advance does not ask whether the files look like a copy. A container that changes their owner at each start would then never go on.
 
 The model was rewritten along with the code. It refuted one rule: a member that gave up the same peer twice kept its first note of where the logs ended, although a disk may have gone back in between. It now keeps the lower one.
+With logs of three entries it also showed a limit. If the old disk has forgotten an election, a false word can give one term two leaders. The returning member's log can then pass for the most advanced, and neither witnesses nor notes can tell.
+That stays open, outside the fault model. Raising the term far at each give-up, as a forced start does, might close it, and was not tried.

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{Ipv4Addr, UdpSocket},
+    path::PathBuf,
     process::Command,
     time::Duration,
 };
@@ -241,7 +242,7 @@ fn by_default_nothing_is_served_beside_a_dead_member_until_one_command_is_given(
     site.await_words("store-2", "serving");
 }
 
-/// Both hosts and one gateway have old disks too, so only the other gateway knows of the deletion.
+/// Both hosts and one gateway have old disks too, and the API servers empty ones. So only the other gateway knows of the deletion.
 #[test]
 fn an_old_disk_beside_a_lagging_one_is_noticed_and_the_third_member_brings_the_write_back() {
     let Some(mut site) = Site::start() else { return };
@@ -253,6 +254,13 @@ fn an_old_disk_beside_a_lagging_one_is_noticed_and_the_third_member_brings_the_w
     site.delete_rule();
     site.cut_power();
     roll_back();
+    for server in &SERVERS[2..] {
+        let log = PathBuf::from(flag(&site.cloud, server, "--audit-log"));
+        let beside = fs::read_dir(log.parent().unwrap()).unwrap().flatten();
+        let notes =
+            beside.filter(|it| it.file_name().to_string_lossy().starts_with(".meshgate-api-"));
+        notes.for_each(|it| fs::remove_dir_all(it.path()).unwrap());
+    }
     for (agent, log) in &old {
         fs::write(format!("{}/config.log", flag(&site.cloud, agent, "--dir")), log).unwrap();
     }

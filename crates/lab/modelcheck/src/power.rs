@@ -125,6 +125,9 @@ struct World {
     /// The last copy that each member has kept.
     kept: [Log; 3],
     has_word: bool,
+    /// A bit for each term that has had a leader, and whether one has had two.
+    led_terms: u16,
+    has_reused_term: bool,
     wrong: Option<&'static str>,
 }
 
@@ -180,6 +183,8 @@ impl World {
                 if !leads && has_room && own.log.end() >= theirs.log.end() {
                     offer(Step::Elect { leader, voter: other }, &|it| {
                         let term = own.term.max(theirs.term) + 1;
+                        it.has_reused_term |= it.led_terms & 1 << term != 0;
+                        it.led_terms |= 1 << term;
                         (it.disks[leader].term, it.disks[other].term) = (term, term);
                         (it.stages[leader], it.stages[other]) = (Stage::Leading, Stage::Voting);
                         it.append(leader);
@@ -267,8 +272,11 @@ impl World {
             }),
             _ => {}
         }
+        // A leader answers no read until it has committed an entry in its own term.
         let serves = |it: usize| {
-            self.stages[it] == Stage::Leading && self.disks[it].log.holds(self.confirmed)
+            self.stages[it] == Stage::Leading
+                && self.disks[it].log.holds(self.confirmed)
+                && self.disks[it].term == self.confirmed.end().0
         };
         if MEMBERS.into_iter().any(serves) {
             offer(Step::Witness, &|it| it.witnessed = it.confirmed);
@@ -286,7 +294,9 @@ pub fn search(setup: &Setup) -> (usize, Option<(&'static str, Vec<Step>)>) {
     };
     // Terms are bounded too, since elections can overwrite each other's entries for ever.
     let (states, steps) = shortest_history(is_wrong, |world: &World, offer| {
-        if world.disks.iter().all(|it| usize::from(it.term) <= setup.entries) {
+        // A false word beside a forgotten vote can give a term two leaders. No rule can then compare their logs.
+        let is_beyond_rules = world.has_reused_term && world.has_word && world.has_gone_back;
+        if !is_beyond_rules && world.disks.iter().all(|it| usize::from(it.term) <= setup.entries) {
             world.steps(setup, offer);
         }
     });
