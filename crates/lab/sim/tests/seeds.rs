@@ -174,6 +174,9 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "sharing: a guest has its project's rules",
         "sharing: public address passed to a guest",
         "sharing: packet for a guest, by a public address",
+        "borders: an address passes to another project",
+        "borders: the owner announces another project's former address",
+        "borders: packet for a deleted port",
         "audit: packets of old public IPv6 connections",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");

@@ -5,7 +5,7 @@
 //! | 1: acknowledged means saved; 5: refused means never | `writes` |
 //! | 1: in version order | `order` |
 //! | 1: within 3 s | `deadline` |
-//! | 2: never to another tenant | `isolation`, `rests`, `sharing` |
+//! | 2: never to another tenant | `isolation`, `rests`, `sharing`, `tenure` |
 //! | 3: same translation, same verdict | `connections` and `verdicts`, with `policy` |
 //! | 3: no reset for a connection that could go on | `resets` |
 //! | 4: never looped or duplicated | `trips` |
@@ -31,6 +31,7 @@ pub mod rests;
 pub mod segments;
 pub mod sharing;
 pub mod status;
+pub mod tenure;
 pub mod trips;
 pub mod verdicts;
 pub mod writes;

@@ -13,10 +13,11 @@ use meshgate_model::{
     Transaction, Version,
 };
 use meshgate_sync::timing::Now;
+use meshgate_writer::{View, account_for_epoch};
 use rand::Rng;
 
 use super::{Io, Message, Observation, Process};
-use crate::scenario::{Fault, Node, RandomExt, ms};
+use crate::scenario::{Fault, Fleet, Kind, Node, RandomExt, ms};
 
 const FRESH_PERIOD: Duration = ms(200);
 
@@ -39,11 +40,17 @@ pub struct Store {
     lossy: u32,
     next_fresh: Now,
     skips_epochs: bool,
+    /// A restore reads the store that it replaces. Otherwise that is lost.
+    sees_erased: bool,
 }
 
 impl Store {
-    pub fn new(skips_epochs: bool) -> Self {
-        Self { skips_epochs, ..Self::default() }
+    pub fn new(fleet: Fleet) -> Self {
+        Self {
+            skips_epochs: fleet.skips_epochs,
+            sees_erased: fleet.kind == Kind::Borders,
+            ..Self::default()
+        }
     }
 
     pub fn begin(&mut self, fault: &Fault) {
@@ -80,14 +87,25 @@ impl Store {
     fn restore(&mut self, io: &mut Io) {
         let step = if self.skips_epochs { io.random.among([1, 2, 30, 500_000]) } else { 1 };
         let epoch = Epoch(self.contents.revision.epoch().0 + step);
+        let erased = self.contents.snapshot();
         self.contents = std::mem::take(&mut self.backup);
+        if let Some(live) = self.sees_erased.then(|| View::of(&erased).ok()).flatten() {
+            let mut backup = Snapshot::clone(&self.contents.snapshot());
+            live.annotate(&mut backup);
+            for Change { tenant, head, records } in backup.tenants {
+                let records = records.into_iter().filter_map(|(id, it)| Some((id, it?)));
+                self.contents.tenants.insert(tenant, (head, records.collect()));
+            }
+        }
         let taken = std::mem::replace(&mut self.contents.revision, Revision::new(epoch, 1));
         for (head, _) in self.contents.tenants.values_mut() {
             head.version = Version::new(epoch, 1);
         }
         let snapshot = self.contents.snapshot();
         self.watchers.iter().for_each(|&node| io.send(node, Message::Reset(snapshot.clone())));
+        let accounts = self.sees_erased.then(|| account_for_epoch(&erased, &snapshot));
         io.show(Observation::Restored(snapshot, taken));
+        accounts.into_iter().flatten().flatten().for_each(|it| _ = self.commit(it, io));
     }
 
     fn serve(&mut self, from: Node, request: Message, io: &mut Io) {

@@ -41,6 +41,8 @@ pub enum Kind {
     Sharing,
     /// Ordinary and lagging, while static routes, egress rules and port forwardings keep changing
     Paths,
+    /// Sharing, while guests announce each other's addresses, any partition lasts for seconds, and restores see what they erase
+    Borders,
 }
 
 impl Kind {
@@ -67,6 +69,7 @@ impl Kind {
             Self::DualStack => 16,
             Self::Sharing => 18,
             Self::Paths => 20,
+            Self::Borders => 22,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -77,7 +80,7 @@ impl Kind {
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
             Self::Ordinary | Self::Segments | Self::Balancers | Self::Sharing => 30,
-            Self::Mixed | Self::DualStack | Self::Paths => 150,
+            Self::Mixed | Self::DualStack | Self::Paths | Self::Borders => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
         };
@@ -99,7 +102,12 @@ impl Kind {
                 | Self::DualStack
                 | Self::Sharing
                 | Self::Paths
+                | Self::Borders
         )
+    }
+
+    pub(crate) fn is_sharing(self) -> bool {
+        matches!(self, Self::Sharing | Self::Borders)
     }
 
     pub(crate) fn is_lagging(self) -> bool {

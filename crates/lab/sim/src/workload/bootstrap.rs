@@ -38,6 +38,8 @@ pub struct Project {
     pub friends: String,
     /// Each VM has its network's virtual IP as a pair.
     pub has_virtual_ips: bool,
+    /// Two VMs in three have their whole subnet as one.
+    pub has_wide_pairs: bool,
     /// The floating IP whose ports it forwards. Each VM then has [`paths::ROUTED_PREFIX`] as a pair.
     pub forwarded: Option<String>,
 }
@@ -52,9 +54,11 @@ impl Project {
         let pair =
             self.has_virtual_ips.then(|| json!({"ip_address": segment::virtual_ip(network as u8)}));
         let routed = self.forwarded.as_ref().map(|_| json!({"ip_address": paths::ROUTED_PREFIX}));
+        let wide = (self.has_wide_pairs && end != 10)
+            .then(|| json!({"ip_address": format!("10.0.{network}.0/24")}));
         json!({
             "network_id": self.networks[network],
-            "allowed_address_pairs": pair.or(routed).as_slice(),
+            "allowed_address_pairs": pair.or(routed).or(wide).as_slice(),
             "fixed_ips": [{"ip_address": format!("10.0.{network}.{end}")}],
             "mac_address": format!("fa:16:3e:00:{network:02x}:{end:02x}"),
             "security_groups": [self.group],
@@ -158,9 +162,10 @@ pub fn bootstrap(
     if scenario.fleet.kind == Kind::DualStack {
         bootstrapper.dual_stack(&projects)?;
     }
-    if scenario.fleet.kind == Kind::Sharing {
+    if scenario.fleet.kind.is_sharing() {
         bootstrapper.share_all(&projects)?;
     }
+    projects.iter_mut().for_each(|it| it.has_wide_pairs = scenario.fleet.kind == Kind::Borders);
     if scenario.fleet.kind == Kind::Paths {
         bootstrapper.paths(&mut projects, &public)?;
     }
@@ -185,6 +190,7 @@ impl Bootstrapper<'_> {
             friends: self.create(&name, "security_group", json!({"name": "friends"}))?,
             public: public.to_owned(),
             has_virtual_ips: false,
+            has_wide_pairs: false,
             forwarded: None,
             router,
             name,

@@ -65,7 +65,7 @@ impl Machines {
     pub fn new(fleet: Fleet) -> Self {
         let disk = |_| (Rc::new(RefCell::new(Disk::blank())), Files::default());
         let disks = fleet.agents().map(disk).collect();
-        Self { fleet, store: Store::new(fleet.skips_epochs), machines: BTreeMap::new(), disks }
+        Self { fleet, store: Store::new(fleet), machines: BTreeMap::new(), disks }
     }
 
     pub fn start(&mut self, node: Node, io: &mut Io) {

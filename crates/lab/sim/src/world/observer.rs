@@ -26,6 +26,7 @@ use crate::{
         rests::Rests,
         segments::Segments,
         status::{self, ActivePorts},
+        tenure::Tenures,
         trips::Trips,
         verdicts::{End, Verdicts},
         writes::Writes,
@@ -39,6 +40,7 @@ pub struct Checks {
     pub writes: Writes,
     pub order: Order,
     isolation: Isolation,
+    pub tenures: Tenures,
     resets: Resets,
     pub handshakes: limits::Handshakes,
     rests: Rests,
@@ -71,6 +73,7 @@ impl Checks {
             writes: Writes::default(),
             order: Order::new(fleet),
             isolation: Isolation::default(),
+            tenures: Tenures::default(),
             resets: Resets::default(),
             handshakes: limits::Handshakes::default(),
             rests: Rests::default(),
@@ -155,6 +158,7 @@ impl World {
     fn take_in(&mut self, change: &Change, is_whole: bool) {
         self.history.push(change, is_whole);
         self.checks.rests.take_in(change.tenant, &self.history, self.io.now);
+        self.checks.tenures.take_in(change.tenant, &self.history, self.io.now, &mut self.coverage);
         self.guests.follow(change.tenant, &self.history, &mut self.io);
         let due = Event::Deadline(change.tenant, change.head.version);
         self.plan(self.io.now + deadline::LIMIT, due);
@@ -235,6 +239,9 @@ impl World {
         if let Some(verdict) = party.and_then(|vm| self.delivered_on_segment(agent, vm, bytes)) {
             return verdict;
         }
+        if let Some(verdict) = party.and_then(|vm| self.delivered_at_border(agent, vm, bytes)) {
+            return verdict;
+        }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         if party.and_then(|vm| self.answer_check(agent, vm, bytes)).is_some() {
             return Ok(());
@@ -311,6 +318,17 @@ impl World {
             balancers::judge(&arrival, (all, stopped_at), &mut self.coverage)?
         } else {
             checks.isolation.arrived(&arrival, &self.history)?;
+            if let Some(vm) = party.filter(|_| {
+                connection.is_private() && self.scenario.fleet.kind == crate::Kind::Borders
+            }) {
+                let call = (*packet.to.ip(), sent.at);
+                checks.tenures.arrived(
+                    (vm, version),
+                    call,
+                    (&self.history, now),
+                    &mut self.coverage,
+                )?;
+            }
             checks.rests.arrived(party, (packet.mark, sent, connection))?;
             let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
             let cloud = (&self.history, &checks.order);

@@ -40,7 +40,7 @@ pub enum SegmentEvent {
     Verdict,
 }
 
-fn address_of(port: &Port) -> Option<Ipv4Addr> {
+pub fn address_of(port: &Port) -> Option<Ipv4Addr> {
     if let IpAddr::V4(address) = port.fixed_ips.first()?.address { Some(address) } else { None }
 }
 
