@@ -45,13 +45,14 @@ def pair():
     """
     lab = Lab(hosts=2)
     network = lab.network("blue", "10.7.0.0/24", shared=True)
-    sender, heir = lab.vm("blue", network, "h0"), lab.vm("blue", network, "h1")
+    sender, heir, witness = (lab.vm("blue", network, it) for it in ("h0", "h1", "h1"))
     if "wide" in ARGUMENTS:
         lab.edit(heir, allowed_address_pairs=[{"ip_address": "10.7.0.0/24"}])
     lab.cloud.backup()
     former = lab.vm("red", network, "h0")
     post = forget(lab, sender, former)
     post.join(heir)
+    post.join(witness)
     sh(f"ip addr add {former.ip}/24 dev eth0", heir.ns)
     sh(f"arping -qU -c 1 -I eth0 {former.ip}", heir.ns)
     pairs = {} if "wide" in ARGUMENTS else {"allowed_address_pairs": [{"ip_address": former.ip}]}
@@ -59,14 +60,18 @@ def pair():
 
     def send():
         tally = post.tally(sender, former.ip, 30)
-        if "uncarried" not in ARGUMENTS or set(tally) != {"nobody"}:
+        if "uncarried" not in ARGUMENTS:
             return tally
-        # A host that stays stale cannot know of the heir. The same datagrams must reach that once it has caught up.
+        # While h0 is stale, the address must not become blue's anywhere. It must once h0 has caught up.
+        if any(heir.name in it for it in post.tally(witness, former.ip, 30)):
+            return tally | {f"{heir.name}, while h0 has {former.name}": 30}
         lab.cloud.heal()
         lab.settle()
+        time.sleep(3)
         sh(f"arping -qU -c 1 -I eth0 {former.ip}", heir.ns)
+        sh("ip neighbour flush all", sender.ns)
         post.require(sender, former.ip, heir)
-        return tally | post.tally(sender, former.ip, 30)
+        return post.tally(sender, former.ip, 30)
 
     return verdict(reply, former, send)
 

@@ -105,6 +105,11 @@ def revived(is_bound=False):
         guest.router_ip = "172.20.1.1"
         lab.guests.bind(guest, "h1")
         lab.guests.boot(guest, "h1")
+        if "uncarried" in sys.argv:
+            # The port stays down for as long as h0 may deliver its address to green.
+            time.sleep(10)
+            if lab.api.must("GET", f"/ports/{port['id']}")["port"]["status"] != "ACTIVE":
+                lab.cloud.heal()
         lab.guests.wait_until_active(guest)
         return guest
 

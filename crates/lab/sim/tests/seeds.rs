@@ -251,11 +251,6 @@ fn expect_to_fail(seed: u64, bug: &str) {
 }
 
 #[test]
-fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
-    run(5_000_023_000_125);
-}
-
-#[test]
 fn no_new_connection_gets_a_lost_ones_public_port_after_a_restore() {
     run_into(&mut Coverage::default(), 7_000_024_000_087);
 }

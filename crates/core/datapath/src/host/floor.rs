@@ -1,10 +1,10 @@
 //! A host's part in [the rule for stale hosts](crate::floor).
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
-use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
+use meshgate_model::{HostId, HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
-    packet::{Ethernet, Ip, protocol},
+    packet::{Ethernet, FlowKey, Ip, protocol},
     peer::Message,
     stream::Wanted,
     tunnel::{Advice, End, Header, Objection},
@@ -143,6 +143,37 @@ pub fn judge_far_end(
         peer_groups,
     };
     end.judge((side.other(), flow.map(|it| it.opener.other())), (key, packet.transport()))
+}
+
+/// Whether an open flow between two ports stays as it was validated, because its peer's host lacks a later revocation.
+/// After a rollback, release 0.4.0 takes a validated flow for one that both ends allow.
+#[inline]
+pub fn stays_unvalidated(
+    host: &HostView,
+    peer @ (tenant, id): (TenantId, HostId),
+    ct_state: &CtState,
+) -> bool {
+    let (CtState::Established(found), Some(tenant)) = (ct_state, host.config.tenant(tenant)) else {
+        return false;
+    };
+    found.flow.validated < tenant.revoked()
+        && found.flow.nat.is_none()
+        && Some(id) != host.config.id()
+        && !host.config.peers.has(peer, tenant.revoked())
+}
+
+/// A host of release 0.4.0 shows its version only in an answer. It answers this question about any of its ports.
+pub fn probe_version(to: HostRef, port: ObjectRef, effects: &mut Vec<SideEffect>) {
+    let nobody = Ipv6Addr::UNSPECIFIED.into();
+    let key = FlowKey {
+        protocol: protocol::TCP,
+        source: nobody,
+        source_port: 0,
+        destination: nobody,
+        destination_port: 0,
+    };
+    let question = Message::AskTranslated { forwarder: Id::default(), connection: key.into() };
+    effects.push(SideEffect::Hint(Hint::AskVersion(to.id, port.tenant), to, port, question));
 }
 
 /// Holds a port's packet until its receiver's host has shown that it can judge that by itself.

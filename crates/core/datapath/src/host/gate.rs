@@ -74,7 +74,7 @@ impl Gate {
 
     /// Whether the host may be missing changes.
     #[inline]
-    fn is_adrift(&self, now: Time) -> bool {
+    pub fn is_adrift(&self, now: Time) -> bool {
         self.adrift_at <= now || self.absence.holds_packets(now)
     }
 

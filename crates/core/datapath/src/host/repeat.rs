@@ -250,13 +250,14 @@ pub fn recall(
         target @ Target::Vm(_) => target,
         _ => return None,
     };
+    let stays = matches!(way.target, Target::Host(to, _) if floor::stays_unvalidated(host, (port.tenant, to.id), &ct_state));
     let update = FlowUpdate {
         port,
         port_index: local.index(),
         side,
         peer: way.peer,
         ct_state,
-        version,
+        version: if stays { Version::ZERO } else { version },
         is_from_gateway: way.is_from_gateway,
         sender: local.table().filter(|_| side == Side::Vm).map(|_| local.ownership().lineage().own),
     };

@@ -234,3 +234,22 @@ fn a_host_that_hears_nobody_goes_on_between_projects_even_after_a_restart() {
         world.restart(0, Disk::Kept);
     }
 }
+
+/// Release 0.4.0 objects to no packet of a flow that has been validated since the last revocation.
+#[test]
+fn a_flow_with_a_stale_host_is_not_saved_as_validated_by_the_version_that_it_lacks() {
+    let (mut world, [own, _, far]) = site(World::new());
+    let open = world.connect(far, "10.0.0.5:7", UDP).unwrap();
+    let validated = |world: &World| {
+        world.hosts[1].host.as_ref().unwrap().flows(far, 1, world.now).flows[0].version
+    };
+    let before = validated(&world);
+    world.cloud.is_in_grace = true;
+    world.cut(0, true);
+    revoke(&mut world);
+    assert!((0..3).all(|_| world.works(&open)));
+    assert_eq!(validated(&world), before);
+    world.cut(0, false);
+    assert!(world.works(&open));
+    assert_eq!(validated(&world), world.cloud.tenants[&own.tenant].0);
+}

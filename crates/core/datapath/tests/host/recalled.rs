@@ -171,6 +171,31 @@ fn a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too() {
     meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || assert!(is_kept));
 }
 
+/// The port's first host has never run its guest, and has missed that the port has been elsewhere. The hook says nothing.
+#[test]
+fn a_repeated_syn_keeps_its_public_port_at_a_stale_host_that_presumes_a_first_run() {
+    let mut world = World::new();
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    let vm = world.edit(|cloud| {
+        let vm = cloud.boot(0, 1, "10.0.0.5");
+        cloud.runs_on.insert(vm, 0);
+        vm
+    });
+    world.cut(1, true);
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.boot(vm);
+    world.wait(1_000);
+    let syns = [(); 2].map(|()| world.packet(vm, SERVER, Kind::tcp("S", 99, 0)));
+    let [_, first] = syns.each_ref().map(|it| world.send(vm, it).unwrap().1.from);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.plug_bare_device(vm, 1);
+    world.wait(100);
+    let again = world.send(vm, &syns[1]).map(|it| it.1.from);
+    meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || {
+        assert!(again.is_none_or(|it| it == first));
+    });
+}
+
 /// The report may be of a connection that has ended by another gateway, and whose port a lost one has taken since.
 #[test]
 fn a_reported_handshake_lets_nothing_in_until_its_vm_repeats_the_syn() {

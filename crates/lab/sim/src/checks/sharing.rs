@@ -14,7 +14,8 @@ use crate::{
 /// Agents hold only versions that the store has had, so this covers each packet.
 pub fn saved(tenant: TenantId, history: &History, coverage: &mut Coverage) -> Verdict {
     let [.., before, state] = history.since(tenant, Default::default()) else { return Ok(()) };
-    for (id, port) in state.ports() {
+    // Only the reservation of a released address is down and unbound. It may outlast the share.
+    for (id, port) in state.ports().filter(|it| it.1.up || it.1.binding.is_some()) {
         let is_shared = |guest| state.shares.values().any(|it| *it == (port.network, guest));
         require!(
             guest_of(port).is_none_or(is_shared),
@@ -37,7 +38,10 @@ pub fn settled(history: &History, coverage: &mut Coverage) -> Verdict {
             for it in port.detail.iter().flat_map(|it| &it.floating) {
                 require!(floating.insert(it.public), "stale-copy", "two ports have {}", it.public);
             }
-            let Some(home) = guest_of(port).and_then(|it| history.latest(it)) else { continue };
+            let Some(home) = guest_of(port).filter(|_| port.up).and_then(|it| history.latest(it))
+            else {
+                continue;
+            };
             // Every VM is in its project's one group that opens any port.
             let (copied, own) = (
                 open_ports(state, |it| port.groups.contains(it)),
