@@ -90,9 +90,9 @@ Somebody who wrote none of it tried to make it leak, on real processes.
 | A stream that was never answered named only the floor, which a stale host of 0.4.0 ignores for a flow that it has. It leaked without end. | Only a flow's first packet names the floor. |
 | Idle strangers from 256 addresses kept every carrier full. | A new address takes the place of a stream that may be a stranger's. |
 | A host that hears only a stale relay dials no carrier until a peer shows it a newer version. | Every host on a stale relay dials, and goes on if the peer's relay is fresh. |
-| If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | Open. It is the price of the second row. |
+| If every relay dies in an upgrade, a one-way stream to a host of 0.4.0 that lacks any change stalls. | [Fixed in 0.6.0.](bugs/0.5.0/KN7-an-old-host-in-an-outage.md) |
 | With TCP between agents blocked, a host that hears a gateway still delivers between projects by its last config. | A gateway's answer says for how long it has been current. |
-| A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | Open. |
+| A host that is rolled back to 0.4.0 lets its open flows to stale hosts pass again. | [Fixed in 0.6.0.](bugs/0.5.0/KN5-a-rollback-beside-a-stale-host.md) |
 
 **Mistakes on the way.** The carrier's TCP port was the one on which `meshgate up` served an agent's metrics. Those moved to the port of its proxy's, and every test with a proxy failed for 45 minutes.
 The simulator then lost connections between projects in outages of all relays and gateways. That was the cut-off at work, and its audit now knows the rule.

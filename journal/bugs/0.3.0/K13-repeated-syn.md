@@ -24,4 +24,4 @@ In one, the guest fell back after its other copy had ended the handshake.
 **A second failed attempt,** in 2654c6c0, was for the late report. A gateway refused a SYN that it had on record from another public port, and told the host which. That left 25 of those 600 seeds.
 It also lost the connection of a booted guest that sent its last life's SYN again: `a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table`. A lost connection is worse than a half-open one that the guest never completes.
 
-**Seed 5000023000125** is a move without the hook's report, to a host whose config is so old that it presumes a first run. The simulator does not excuse that one. The seed showed it in 0.4.0, and stopped when relays began to send in another order. `a_repeated_syn_keeps_its_public_port_at_a_stale_host_that_presumes_a_first_run` now scripts that history.
+**Seed 5000023000125** is a move without the hook's report, to a host whose config is so old that it presumes a first run. The simulator does not excuse that one. The seed showed it in 0.4.0, and stopped when relays began to send in another order. `a_repeated_syn_gets_no_second_port_at_a_stale_host_that_presumes_a_first_run` scripts that description, and finds no second port in 0.6.0. The seed's own trace was not at hand, so the script may lack one of its steps.

@@ -21,12 +21,15 @@ use crate::{
     DropReason,
     conntrack::Side,
     pipeline::{Allowed, CtState, FarEnd, Firewall, View, can_open},
-    tables::{PortEntry, is_private},
+    tables::{PortEntry, Tenant, is_private},
     time::Millis,
 };
 
 /// A sender's word that this host has enough also covers the packets that it has overtaken.
 const CLEARANCE: Millis = Millis(20);
+
+/// A busy peer has shown its version so long after a floor has risen.
+const ANSWER_TIME: Millis = Millis(300);
 
 /// The verdict on a frame for a port, if its sender or this host is below the other's floor.
 #[inline]
@@ -160,6 +163,11 @@ pub fn stays_unvalidated(
         && found.flow.nat.is_none()
         && Some(id) != host.config.id()
         && !host.config.peers.has(peer, tenant.revoked())
+}
+
+/// Whether a peer that still gets objections may be one that answers none.
+pub fn is_unanswered(host: &HostView, gate: &Gate, tenant: &Tenant) -> bool {
+    tenant.floor_since + ANSWER_TIME <= host.now || gate.is_adrift(host.now)
 }
 
 /// A host of release 0.4.0 shows its version only in an answer. It answers this question about any of its ports.

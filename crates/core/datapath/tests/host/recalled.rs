@@ -171,29 +171,44 @@ fn a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too() {
     meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || assert!(is_kept));
 }
 
-/// The port's first host has never run its guest, and has missed that the port has been elsewhere. The hook says nothing.
+/// The port's first host has never run its guest, and has missed that the port has been elsewhere. It has no hook.
+/// So many gateways have missed that too, and hear only that host.
 #[test]
-fn a_repeated_syn_keeps_its_public_port_at_a_stale_host_that_presumes_a_first_run() {
-    let mut world = World::new();
-    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
-    let vm = world.edit(|cloud| {
-        let vm = cloud.boot(0, 1, "10.0.0.5");
-        cloud.runs_on.insert(vm, 0);
-        vm
-    });
-    world.cut(1, true);
-    world.edit(|cloud| cloud.bind(vm, 0));
-    world.boot(vm);
-    world.wait(1_000);
-    let syns = [(); 2].map(|()| world.packet(vm, SERVER, Kind::tcp("S", 99, 0)));
-    let [_, first] = syns.each_ref().map(|it| world.send(vm, it).unwrap().1.from);
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.plug_bare_device(vm, 1);
-    world.wait(100);
-    let again = world.send(vm, &syns[1]).map(|it| it.1.from);
-    meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || {
-        assert!(again.is_none_or(|it| it == first));
-    });
+fn a_repeated_syn_gets_no_second_port_at_a_stale_host_that_presumes_a_first_run() {
+    for stale_gateways in 0..2 {
+        let mut world = World::new();
+        world.hosts[1].hypervisor.lacks_hook = true;
+        let is_stale = move |agent| agent == 1 || (HOSTS..HOSTS + stale_gateways).contains(&agent);
+        world.network = Box::new(move |it| {
+            let is_apart = is_stale(it.from) != is_stale(it.to);
+            (usize::from(!is_apart || stale_gateways == 0 && it.from.max(it.to) >= HOSTS), false)
+        });
+        let vm = world.edit(|cloud| {
+            let vm = cloud.boot(0, 1, "10.0.0.5");
+            cloud.runs_on.insert(vm, 0);
+            vm
+        });
+        world.gateways.iter_mut().take(stale_gateways).for_each(|it| it.is_cut = true);
+        world.cut(1, true);
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.boot(vm);
+        let syns = [(); 2].map(|()| world.packet(vm, SERVER, Kind::tcp("S", 99, 0)));
+        let ports_of = |world: &mut World, syn: &Packet| {
+            world.arrived.clear();
+            for _ in 0..6 {
+                world.inject(vm, &syn.bytes());
+                world.wait(500);
+                world.settle();
+            }
+            let left = world.arrived.iter().filter(|it| it.0 == Party::Outside);
+            Vec::from_iter(left.map(|it| Packet::parse([&it.2[..]]).from))
+        };
+        let [_, first] = syns.each_ref().map(|it| ports_of(&mut world, it)[0]);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.migrate(vm, 1);
+        let again = ports_of(&mut world, &syns[1]);
+        assert!(again.iter().all(|it| *it == first), "{stale_gateways}: {first} {again:?}");
+    }
 }
 
 /// The report may be of a connection that has ended by another gateway, and whose port a lost one has taken since.

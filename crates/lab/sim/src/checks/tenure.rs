@@ -1,6 +1,6 @@
 //! On a shared network, a private address means the project that has had it last.
 //!
-//! A project gets an address by a port that is up. The network's owner also gets a free one once a guest of its own has
+//! A project gets an address by a port, unless that is withheld. The network's owner also gets a free one once a guest of its own has
 //! announced that, and has been given a packet for it. No packet that is sent later may reach the address's former project.
 
 use std::{
@@ -31,7 +31,8 @@ impl Tenures {
         coverage: &mut Coverage,
     ) {
         let ports = history.latest(tenant).into_iter().flat_map(State::ports);
-        for (_, port) in ports.filter(|it| it.1.up) {
+        // A port that is down and bound is withheld. One that is down and unbound reserves a released address.
+        for (_, port) in ports.filter(|it| it.1.up || it.1.binding.is_none()) {
             for ip in &port.fixed_ips {
                 if self.give((tenant, ip.address), guest_of(port).unwrap_or(tenant), now) {
                     coverage.count("borders: an address passes to another project");
@@ -49,15 +50,17 @@ impl Tenures {
         coverage: &mut Coverage,
     ) -> Verdict {
         let (project, key) = (history.project_of(vm), (vm.tenant, IpAddr::V4(address)));
-        let holders = |state: Option<&State>| {
+        // The owner's own reservation keeps nothing from the owner.
+        let is_taken = |state: Option<&State>| {
             let ports = state.into_iter().flat_map(State::ports);
-            let ports = ports.filter(|it| it.1.fixed_ips.iter().any(|ip| ip.address == key.1));
-            Vec::from_iter(ports.map(|it| guest_of(it.1).unwrap_or(vm.tenant)))
+            let mut ports = ports.map(|it| it.1).filter(|it| it.up || guest_of(it).is_some());
+            ports.any(|it| it.fixed_ips.iter().any(|ip| ip.address == key.1))
         };
-        // A stale host cannot know that a free address has been given out.
-        if project == vm.tenant && holders(history.at(vm.tenant, version)).is_empty() {
+        // A stale host cannot know that a free address has been given out. And the sender's may know that it is free again.
+        let is_free_in = |state| !is_taken(Some(state));
+        if project == vm.tenant && history.since(vm.tenant, version).iter().any(is_free_in) {
             coverage.count("borders: packet for an announced address");
-            let is_free = holders(history.latest(vm.tenant)).is_empty();
+            let is_free = !is_taken(history.latest(vm.tenant));
             if is_free && self.give(key, project, now) {
                 coverage.count("borders: the owner announces another project's former address");
             }
