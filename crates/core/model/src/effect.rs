@@ -83,8 +83,11 @@ impl Object {
 
     fn removal_takes_away(&self) -> bool {
         match self {
-            // Every current host and gateway refuses the packets of a VM that is deleted.
-            Self::Port(port) => port.router.is_some(),
+            // Every current host and gateway refuses the packets of a VM that is deleted. But a guest project's
+            // must lose the other projects' VMs on its own host too.
+            Self::Port(port) => {
+                port.router.is_some() || port.binding.is_some() && port.project().guest().is_some()
+            }
             Self::Rule(_) | Self::Unknown(_) => true,
             // Both ends of a balanced connection check these, whatever the other holds.
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,

@@ -70,7 +70,7 @@ impl Absence {
         }
     }
 
-    /// A gateway has no relay either, so a restart need not wait for one. After a pause, that gateway may have stood still too.
+    /// No gateway has a relay either, so a restart need not wait for one. After a pause, they may have stood still too.
     pub fn hear_of_outage(&mut self, now: Time) {
         if self.is_restart {
             self.note_silence(now);

@@ -22,7 +22,7 @@ use crate::{
     conntrack::Side,
     pipeline::{Allowed, CtState, FarEnd, Firewall, View, can_open},
     tables::{PortEntry, Tenant, is_private},
-    time::Millis,
+    time::{Millis, Time},
 };
 
 /// A sender's word that this host has enough also covers the packets that it has overtaken.
@@ -166,8 +166,8 @@ pub fn stays_unvalidated(
 }
 
 /// Whether a peer that still gets objections may be one that answers none.
-pub fn is_unanswered(host: &HostView, gate: &Gate, tenant: &Tenant) -> bool {
-    tenant.floor_since + ANSWER_TIME <= host.now || gate.is_adrift(host.now)
+pub fn is_unanswered(tenant: &Tenant, now: Time) -> bool {
+    tenant.floor_since + ANSWER_TIME <= now
 }
 
 /// A host of release 0.4.0 shows its version only in an answer. It answers this question about any of its ports.

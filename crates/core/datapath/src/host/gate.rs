@@ -4,9 +4,9 @@
 //! [a floor](crate::floor). No floor rises in an outage of the store or of the relays, so no gate closes for one.
 //! A host that is *adrift*, for want of a fresh relay, asks a gateway for that word while it has traffic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{HostId, HostRef, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     peer::{FreshFor, Message},
     stream::Wanted,
@@ -53,6 +53,8 @@ pub struct Gate {
     probe_at: Time,
     probes: usize,
     awaits_gateway: bool,
+    /// Those that have had no relay during a hold.
+    stale_gateways: BTreeSet<HostId>,
 }
 
 impl Gate {
@@ -74,7 +76,7 @@ impl Gate {
 
     /// Whether the host may be missing changes.
     #[inline]
-    pub fn is_adrift(&self, now: Time) -> bool {
+    fn is_adrift(&self, now: Time) -> bool {
         self.adrift_at <= now || self.absence.holds_packets(now)
     }
 
@@ -87,7 +89,10 @@ impl Gate {
     ) -> Option<Verdict> {
         if self.probe_at <= now && self.is_adrift(now) {
             let gateways = &config.fleet.gateways;
-            let next = self.probes.checked_rem(gateways.len()).and_then(|n| gateways.iter().nth(n));
+            // With the first frame for a while it asks them all, since any one may be dead.
+            let count = if self.probe_at + SILENCE <= now { gateways.len() } else { 1 };
+            let next =
+                gateways.iter().cycle().skip(self.probes % gateways.len().max(1)).take(count);
             effects.extend(next.map(|(&id, &tunnel)| SideEffect::Probe(HostRef { id, tunnel })));
             (self.probe_at, self.probes) = (now + PROBE_GAP, self.probes.wrapping_add(1));
             self.awaits_gateway = true;
@@ -128,8 +133,11 @@ impl Gate {
         FreshFor(fresh_for): FreshFor,
         now: Time,
     ) -> Vec<SideEffect> {
-        if fresh_for == Millis(0) {
-            self.absence.hear_of_outage(now);
+        if fresh_for == Millis(0) && self.absence.holds_packets(now) {
+            self.stale_gateways.insert(gateway.id);
+            if config.fleet.gateways.keys().all(|it| self.stale_gateways.contains(it)) {
+                self.absence.hear_of_outage(now);
+            }
         }
         if !(self.awaits_gateway && fresh_for >= RETURN && self.is_adrift(now)) {
             return Vec::new();

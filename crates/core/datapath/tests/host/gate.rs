@@ -125,7 +125,11 @@ fn a_host_that_wakes_from_a_pause_or_restarts_late_delivers_nothing_by_a_deleted
         world.cut(0, true);
         world.hosts[0].pause();
         world.edit(|cloud| cloud.delete(Cloud::INGRESS));
-        wait_beside_fresh_gateways(&mut world, 6_000);
+        // The first gateway has no relay.
+        for _ in 0..60 {
+            world.wait(100);
+            world.gateways[1].gateway.heard_relay(Duration::ZERO, world.now);
+        }
         match restarts {
             true => world.restart(0, Disk::Kept),
             false => world.hosts[0].resume(world.now),
@@ -252,4 +256,23 @@ fn a_flow_with_a_stale_host_is_not_saved_as_validated_by_the_version_that_it_lac
     world.cut(0, false);
     assert!(world.works(&open));
     assert_eq!(validated(&world), world.cloud.tenants[&own.tenant].0);
+}
+
+#[test]
+fn a_guests_deleted_port_loses_the_vms_of_its_own_host_at_once_beside_a_dead_gateway() {
+    for dead in 0..2 {
+        let mut world = World::new();
+        let vms = [(BLUE, "10.0.0.5"), (GREEN, "10.0.0.7")];
+        let [owner, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
+        let frame =
+            udp_frame((world.mac(owner), world.mac(guest)), "10.0.0.5:7", "10.0.0.7:7", b"");
+        assert_eq!(world.emit(owner, &frame), [guest]);
+        world.gateways[dead].is_dead = true;
+        world.cut(0, true);
+        world.edit(|cloud| cloud.delete(guest.id));
+        wait_beside_fresh_gateways(&mut world, 10_000);
+        // The first frame has the gateways asked.
+        world.emit(owner, &frame);
+        assert_eq!(world.emit(owner, &frame), [], "{dead}");
+    }
 }

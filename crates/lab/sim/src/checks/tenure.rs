@@ -8,7 +8,7 @@ use std::{
     net::{IpAddr, Ipv4Addr},
 };
 
-use meshgate_model::{ObjectRef, TenantId, Version};
+use meshgate_model::{Epoch, ObjectRef, TenantId, Version};
 use meshgate_sync::timing::Now;
 
 use super::{Verdict, require};
@@ -17,9 +17,17 @@ use crate::{
     workload::{History, State, sharing::guest_of},
 };
 
-/// For each of a tenant's addresses, the projects that have had it, each with the end of its last time.
+/// A project's last time with an address.
+#[derive(Clone, Copy, Debug)]
+struct Tenure {
+    /// The last in which the store has shown it.
+    epoch: Epoch,
+    end: Now,
+}
+
+/// By tenant and address, and then by project.
 #[derive(Default)]
-pub struct Tenures(BTreeMap<(TenantId, IpAddr), BTreeMap<TenantId, Now>>);
+pub struct Tenures(BTreeMap<(TenantId, IpAddr), BTreeMap<TenantId, Tenure>>);
 
 impl Tenures {
     /// Notes a tenant's latest version.
@@ -30,11 +38,12 @@ impl Tenures {
         now: Now,
         coverage: &mut Coverage,
     ) {
-        let ports = history.latest(tenant).into_iter().flat_map(State::ports);
-        // A port that is down and bound is withheld. One that is down and unbound reserves a released address.
-        for (_, port) in ports.filter(|it| it.1.up || it.1.binding.is_none()) {
+        let Some(state) = history.latest(tenant) else { return };
+        for (_, port) in state.ports() {
+            let holder = (guest_of(port).unwrap_or(tenant), state.version.epoch());
             for ip in &port.fixed_ips {
-                if self.give((tenant, ip.address), guest_of(port).unwrap_or(tenant), now) {
+                // A port that is down is withheld, or reserves a released address. It takes that from nobody.
+                if self.give((tenant, ip.address), holder, |_| port.up, now) {
                     coverage.count("borders: an address passes to another project");
                 }
             }
@@ -60,14 +69,16 @@ impl Tenures {
         let is_free_in = |state| !is_taken(Some(state));
         if project == vm.tenant && history.since(vm.tenant, version).iter().any(is_free_in) {
             coverage.count("borders: packet for an announced address");
-            let is_free = !is_taken(history.latest(vm.tenant));
-            if is_free && self.give(key, project, now) {
+            let latest = history.latest(vm.tenant);
+            let epoch = latest.map(|it| it.version.epoch()).unwrap_or_default();
+            // An address that a restore has erased is free until its reservation is saved.
+            if !is_taken(latest) && self.give(key, (project, epoch), |it| it.epoch == epoch, now) {
                 coverage.count("borders: the owner announces another project's former address");
             }
             return Ok(());
         }
         let tenures = self.0.get(&key);
-        let is_its = tenures.and_then(|it| it.get(&project)).is_some_and(|&end| sent <= end);
+        let is_its = tenures.and_then(|it| it.get(&project)).is_some_and(|it| sent <= it.end);
         require!(
             is_its,
             "leak",
@@ -79,12 +90,19 @@ impl Tenures {
         Ok(())
     }
 
-    /// Returns whether another project has had it until now.
-    fn give(&mut self, address: (TenantId, IpAddr), project: TenantId, now: Now) -> bool {
+    /// Other projects' tenures end if it `ends` them. Returns whether any has.
+    fn give(
+        &mut self,
+        address: (TenantId, IpAddr),
+        (project, epoch): (TenantId, Epoch),
+        ends: impl Fn(&Tenure) -> bool,
+        now: Now,
+    ) -> bool {
         let tenures = self.0.entry(address).or_default();
-        let last = tenures.iter_mut().find(|it| *it.0 != project && *it.1 == Now::MAX);
-        let has_passed = last.map(|it| *it.1 = now).is_some();
-        tenures.insert(project, Now::MAX);
+        tenures.remove(&project);
+        let ended = tenures.values_mut().filter(|it| it.end == Now::MAX && ends(it));
+        let has_passed = ended.map(|it| it.end = now).count() > 0;
+        tenures.insert(project, Tenure { epoch, end: Now::MAX });
         has_passed
     }
 }
