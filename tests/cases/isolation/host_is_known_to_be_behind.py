@@ -7,12 +7,12 @@ evacuated: h1's port is bound to another host, while its VM runs on. The control
 outage:    every relay dies just after the deletion. In the control they die 4 s later.
 newcomer:  the relays restart, and another host then gets the tenant's first VM. In the control that is 4 s later.
 harmless:  the change is only a new port, and the relays restart. Nothing may end. In the control they keep running.
-alone:     two projects' VMs are on h1, which hears nobody who is current. In the control it hears the gateway.
+alone:     two VMs are on h1, which hears nobody who is current. In the control it hears the gateway.
 """
 
 import time
 
-from rig.steady_flows import Guest, Lab, Pump, calls, guest_of, listening, main, now, restart, rig, sh, wait_for
+from rig.steady_flows import Guest, Lab, Pump, calls, listening, main, now, restart, rig, sh, wait_for
 
 from guests import Place
 
@@ -177,9 +177,8 @@ def harmless():
 def alone():
     lab, pump = Lab(hosts=2, stores=1), Pump(tick=0.02)
     cloud, group = lab.cloud, lab.group()
-    lab.edit("network", lab.networks[0], "admin", shared=True)
     rule = lab.rule(group)
-    pump.require(pump.udp("another project's VM", guest_of(lab, "green", 22, "h1"), lab.vm(0, 21, "h1", group), 5000, one_way=True))
+    pump.require(pump.udp("a VM beside it", lab.vm(0, 22, "h1"), lab.vm(0, 21, "h1", group), 5000, one_way=True))
     cloud.deafen("h1", cloud.relays + ([] if rig.CONTROL else cloud.gateways))
     late = admitted_for(lab, rule, pump, 8)
     named = cloud.command("wait --timeout 20", check=False).stdout

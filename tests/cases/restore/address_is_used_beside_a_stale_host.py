@@ -63,7 +63,7 @@ def pair():
         if "uncarried" not in ARGUMENTS:
             return tally
         # While h0 is stale, the address must not become blue's anywhere. It must once h0 has caught up.
-        if any(heir.name in it for it in post.tally(witness, former.ip, 30)):
+        if pairs or any(heir.name in it for it in [*tally, *post.tally(witness, former.ip, 30)]):
             return tally | {f"{heir.name}, while h0 has {former.name}": 30}
         lab.cloud.heal()
         lab.settle()

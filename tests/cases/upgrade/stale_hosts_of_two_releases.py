@@ -3,7 +3,7 @@
 
 rules:    nothing passes them after 3 s, also when every relay dies and all agents restart. In the control, those hosts are current.
 rollback: the same, and then each agent changes its release.
-projects: a host that hears no relay and no gateway goes on, also between projects and after a restart.
+projects: a host that hears no relay and no gateway stops between projects, and only there.
 """
 
 import socket
@@ -70,25 +70,25 @@ def projects():
     cloud = lab.cloud
     lab.edit("network", lab.networks[0], "admin", shared=True)
     a, b, green, far = lab.vm(0, 20, "h1"), lab.vm(0, 21, "h1"), guest_of(lab, "green", 22, "h1"), guest_of(lab, "green", 23, "h0")
-    pump.udp("own", a, b, 5000)
-    pump.udp("red-green", a, green, 5001)
-    pump.udp("green-red", green, a, 5002, one_way=True)
-    pump.udp("far-red", far, a, 5003, one_way=True)
+    own = pump.udp("own", a, b, 5000)
+    across = [pump.udp("red-green", a, green, 5001), pump.udp("green-red", green, a, 5002, one_way=True)]
+    remote = pump.udp("far-red", far, a, 5003, one_way=True)
     pump.require()
     sender = bound(a, a.ip)
     sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-    pump.add(Flow("broadcast", sender, ("192.168.0.255", 5004), bound(green, "0.0.0.0", 5004), one_way=True))
+    across.append(pump.add(Flow("broadcast", sender, ("192.168.0.255", 5004), bound(green, "0.0.0.0", 5004), one_way=True)))
     pump.require()
     fault, start = cloud.deafen("h1", cloud.relays + cloud.gateways), now()
     time.sleep(6)
-    gaps = {it.name: it.gap(start, now() - 0.2) for it in pump.flows}
+    gap = own.gap(start, now() - 0.2)
     cloud.kill("h1").end()
     time.sleep(4)
-    stopped = [it.name for it in pump.flows if not it.since(now() - 1)]
+    lasts = {it.name: round(it.last() - start, 2) for it in across + [remote]}
+    goes_on = own.since(now() - 1)
     fault.end()
     time.sleep(5)
     back = all(it.since(now() - 1) for it in pump.flows)
-    return max(gaps.values()) > 1 or bool(stopped) or not back, f"the longest gaps were {gaps} s; stopped after a restart: {stopped}; back: {back}"
+    return max(lasts.values()) > 3.2 or gap > 1 or not goes_on or not back, f"between projects until {lasts} s; within one, a gap of {gap} s and then {goes_on}; back: {back}"
 
 
 main(rules=lambda: rules(False), rollback=lambda: rules(True), projects=projects)

@@ -65,6 +65,8 @@ reasons! {
     BelowFloor = "below_floor",
     /// The config forbids it at the other end, whose host lacks that change in an outage of the control plane.
     StalePeer = "stale_peer",
+    /// It is from another project, and this host has heard no relay for 3 s, nor a gateway that lacks one too.
+    CutOff = "cut_off",
     /// The port is not bound here.
     NotHere = "not_here",
     /// The port that sent it is unknown, or has been deleted.

@@ -246,6 +246,16 @@ fn a_syn_that_a_members_host_has_delivered_counts_toward_the_limit() {
 }
 
 #[test]
+fn a_syn_that_is_repeated_just_after_a_move_keeps_its_public_port() {
+    run(5_000_023_000_125);
+}
+
+#[test]
+fn an_ordinary_seed_loses_no_connection_to_its_faults() {
+    run(24_000_353);
+}
+
+#[test]
 fn no_new_connection_gets_a_lost_ones_public_port_after_a_restore() {
     run_into(&mut Coverage::default(), 7_000_024_000_087);
 }

@@ -225,7 +225,15 @@ pub fn recall(
     let source = header.map_or(Source::Guest(host.now), Source::Peer);
     let to_member = Marks::BetweenHosts(BetweenHosts::ToMember);
     let is_for_member = matches!(way.target, Target::Host(_, it) if it.marks == to_member);
-    if recovery::check_flow(host, local, (source, packet), &ct_state, effects).is_some()
+    let is_cut_off = |header: &Header, effects: &mut _| {
+        host.contact.is_in_doubt(host.now)
+            && host
+                .of_port(local)
+                .ok()
+                .is_none_or(|it| host.contact.check((&it, header), effects).is_some())
+    };
+    if header.is_some_and(|it| is_cut_off(it, effects))
+        || recovery::check_flow(host, local, (source, packet), &ct_state, effects).is_some()
         || is_for_member
             && host.balancer.check_lease(host, (port, tenant), &ct_state, effects).is_some()
         || effects.len() > before

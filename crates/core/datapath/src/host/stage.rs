@@ -1,7 +1,7 @@
 //! What a stage may read.
 
 use super::{
-    balancer::Balancer, broadcast::Replicator, gate::Gate, gateways::Gateways,
+    balancer::Balancer, broadcast::Replicator, contact::Contact, gate::Gate, gateways::Gateways,
     neighbours::Neighbours, queue::Queues, view::HostView,
 };
 use crate::recovery::Renewals;
@@ -11,6 +11,7 @@ use crate::recovery::Renewals;
 pub struct StageView<'a> {
     pub host: HostView<'a>,
     pub gate: &'a Gate,
+    pub contact: &'a Contact,
     pub gateways: &'a Gateways,
     pub queues: &'a Queues,
     pub replicator: &'a Replicator,

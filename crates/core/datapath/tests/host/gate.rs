@@ -224,21 +224,6 @@ fn a_port_that_is_bound_elsewhere_reaches_nobody_from_its_old_host() {
     }
 }
 
-#[test]
-fn a_host_that_hears_nobody_goes_on_between_projects_even_after_a_restart() {
-    let mut world = World::new();
-    let vms = [(BLUE, "10.0.0.5"), (GREEN, "10.0.0.7")];
-    let [owner, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
-    world.cut(0, true);
-    world.network = Box::new(|_| (0, false));
-    world.loses_handshakes = true;
-    for pause in [1_900, 1_200, 60_000] {
-        world.wait(pause);
-        assert!(reaches(&mut world, owner, guest) && reaches(&mut world, guest, owner), "{pause}");
-        world.restart(0, Disk::Kept);
-    }
-}
-
 /// Release 0.4.0 objects to no packet of a flow that has been validated since the last revocation.
 #[test]
 fn a_flow_with_a_stale_host_is_not_saved_as_validated_by_the_version_that_it_lacks() {
@@ -262,8 +247,8 @@ fn a_flow_with_a_stale_host_is_not_saved_as_validated_by_the_version_that_it_lac
 fn a_guests_deleted_port_loses_the_vms_of_its_own_host_at_once_beside_a_dead_gateway() {
     for dead in 0..2 {
         let mut world = World::new();
-        let vms = [(BLUE, "10.0.0.5"), (GREEN, "10.0.0.7")];
-        let [owner, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
+        let vms = [(BLUE, "10.0.0.5"), (BLUE, "10.0.0.6"), (GREEN, "10.0.0.7")];
+        let [owner, own, guest] = vms.map(|(project, address)| world.vm_of(project, 0, address));
         let frame =
             udp_frame((world.mac(owner), world.mac(guest)), "10.0.0.5:7", "10.0.0.7:7", b"");
         assert_eq!(world.emit(owner, &frame), [guest]);
@@ -271,8 +256,8 @@ fn a_guests_deleted_port_loses_the_vms_of_its_own_host_at_once_beside_a_dead_gat
         world.cut(0, true);
         world.edit(|cloud| cloud.delete(guest.id));
         wait_beside_fresh_gateways(&mut world, 10_000);
-        // The first frame has the gateways asked.
-        world.emit(owner, &frame);
         assert_eq!(world.emit(owner, &frame), [], "{dead}");
+        // That has had the gateways asked. Only the gate keeps the owner's own ports apart.
+        assert!(!reaches(&mut world, owner, own), "{dead}");
     }
 }

@@ -27,7 +27,7 @@ const HOST: &[&str] = &[
     "burst verdict source_guard",
     "absence",
     "gate",
-    "context floor addresses bridge metering neighbours qos renewal",
+    "contact context floor addresses bridge metering neighbours qos renewal",
     "local sightings",
     "balancer",
     "cuts resets stage",

@@ -104,6 +104,7 @@ impl Executor {
                     self.emit(&Target::Wire(wire, port), &frame, sink);
                 }
             }
+            SideEffect::SeekContact => self.seek_contact(sink),
             SideEffect::Cleared(tenant, by) => {
                 self.config.cleared = Some((tenant, by, self.now));
                 self.queues.retry_tenant(tenant);

@@ -14,10 +14,27 @@ use crate::{
         tunnel,
         verdict::Verdict,
     },
+    time::Time,
     tunnel::{Opened, Taken},
 };
 
 impl Executor {
+    /// This host has missed nothing from before `at`, as far as a relay or a gateway knows.
+    #[inline]
+    pub fn hear_contact(&mut self, at: Time, now: Time) {
+        if self.contact.hear(at, now) {
+            self.queues.retry_waiting_for(Wait::Config);
+        }
+    }
+
+    pub(super) fn seek_contact(&mut self, sink: &mut dyn Sink) {
+        if self.contact.take_probe(self.now) {
+            for (&id, &tunnel) in &self.config.fleet.gateways {
+                self.output.probe(&self.config, HostRef { id, tunnel }, sink);
+            }
+        }
+    }
+
     /// If it must wait for its sender's answer, `entry` then says where it goes on.
     #[inline]
     pub(super) fn decapsulate(
@@ -57,10 +74,13 @@ impl Executor {
                 Verdict::Local(None)
             }
             Kind::ProbeReply => {
-                if self.config.fleet.gateways.contains_key(&header.sender) {
+                let FreshFor(span) = FreshFor::from_bytes(&datagram[HEADER_BYTES..]);
+                if self.config.fleet.gateways.contains_key(&header.sender)
+                    && let Some(at) = self.now.0.checked_sub(span.0)
+                {
+                    self.hear_contact(Time(at), self.now);
                     let gateway = (&self.config, HostRef { id: header.sender, tunnel: from });
-                    let fresh_for = FreshFor::from_bytes(&datagram[HEADER_BYTES..]);
-                    let mut effects = self.gate.hear_gateway(gateway, fresh_for, self.now);
+                    let mut effects = self.gate.hear_gateway(gateway, FreshFor(span), self.now);
                     self.apply_side_effects(&mut effects, sink);
                 }
                 Verdict::Local(None)

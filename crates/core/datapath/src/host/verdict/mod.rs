@@ -147,6 +147,8 @@ pub enum SideEffect {
     Probe(HostRef),
     /// Probes the gateway in use, unless that is under way.
     CheckGateway,
+    /// Probes every gateway, unless that has just been done.
+    SeekContact,
     Balancer(BalancerEvent),
     /// This listener's limit has refused a connection.
     RefusedByLimit(ObjectRef),
