@@ -92,6 +92,12 @@ impl Site {
         self.cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
     }
 
+    /// The tenant is a guest on these networks, so its VMs may announce only what it has a port for.
+    fn reserve(&self, network: &Value, address: &str) {
+        let fixed_ips = json!({"fixed_ips": [{"ip_address": address}]});
+        port(&self.cloud, &self.tenant, (network, ""), fixed_ips);
+    }
+
     pub fn boot(&self, network: &Value, host: &str, more: Value) -> Guest {
         boot(&self.cloud, &self.tenant, (network, host), more)
     }
@@ -299,6 +305,7 @@ fn a_vlan_carries_only_its_own_networks_frames_whatever_a_guest_sends() {
 
     for (network, tag) in [(&tagged, Some(vlan::tag(100))), (&flat, None)] {
         let free = site.boot(network, "host-0", unsecured.clone());
+        site.reserve(network, "192.0.2.251");
         let nic = Cable::on(&free, &free.device());
         nic.broadcast([2, 0, 0, 0, 7, 1], &[0x88, 0xcc].repeat(24));
         for (mark, vlans) in [(7, &[foreign][..]), (8, &[vlan::tag(0), foreign]), (9, &[])] {
@@ -395,6 +402,7 @@ fn a_mac_behind_a_port_without_port_security_is_reached_from_the_wire_and_from_o
         json!({"port_security_enabled": false, "security_groups": []}),
     );
     let (nested, address) = (Namespace::new(), Ipv4Addr::new(192, 0, 2, 240));
+    site.reserve(&network, &address.to_string());
     free.run(&format!(
         "ip link add eth9 link {} netns {} type macvlan",
         free.device(),
@@ -426,6 +434,7 @@ fn large_tcp_segments_cross_a_vlan_whole() {
         free.device(),
         nested.name
     ));
+    site.reserve(&network, "192.0.2.240");
     nested.run("ip link set eth9 up; ip address add 192.0.2.240/24 dev eth9");
     site.boot(&network, "host-1", json!({})).exchange([192, 0, 2, 240], &nested);
     let shown: Value =
