@@ -145,8 +145,12 @@ fn restore_an_old_backup(is_wiped: bool) {
     names.retain(|name| name.as_str().unwrap().starts_with("host"));
     assert_eq!(names, ["host-0", "host-1"]);
     // It still has the keys. But a restore may have erased a rule, so it is cut off until a peer carries its stream.
+    // If a gateway tells it so first, it holds its packets itself.
+    let held = || cloud.drops("host-1", &["lacks_change"]);
+    let before = held();
     eventually("its packets are read, and refused", || {
-        !reaches(&unheard, honest.address()) && cloud.drops("host-0", &["below_floor"]) > Some(0)
+        !reaches(&unheard, honest.address())
+            && (cloud.drops("host-0", &["below_floor"]) > Some(0) || held() > before)
     });
     cut(&cloud, "host-1", false);
     assert_alive(&open, "after the restore");

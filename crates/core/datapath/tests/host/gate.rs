@@ -143,6 +143,22 @@ fn a_host_that_wakes_from_a_pause_or_restarts_late_delivers_nothing_by_a_deleted
 }
 
 #[test]
+fn a_packet_that_is_overdue_after_a_pause_is_not_held_and_delivered_later() {
+    for (waited_ms, arrivals) in [(0, 1), (1_001, 0)] {
+        let (mut world, [own, neighbour, _]) = site(World::new());
+        assert!(reaches(&mut world, own, neighbour));
+        world.hosts[0].pause();
+        world.wait(6_000);
+        world.hosts[0].resume(world.now);
+        world.waited = Duration::from_millis(waited_ms);
+        assert!(!reaches(&mut world, own, neighbour));
+        world.waited = Duration::ZERO;
+        world.wait(1_000);
+        assert_eq!(world.frames_at(neighbour).count(), arrivals, "{waited_ms}");
+    }
+}
+
+#[test]
 fn a_false_word_of_a_floor_ends_with_the_stores_next_confirmation() {
     let (mut world, [own, neighbour, far]) = site(World::new());
     let floor = meshgate_model::Version(1 << 30);

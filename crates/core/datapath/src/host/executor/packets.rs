@@ -219,7 +219,9 @@ impl Executor {
         Some(match *entry {
             Entry::Vm { origin, .. } => {
                 self.hear_guest(port, (origin, came), &frame, effects, sink);
-                held
+                // A packet that is held forgets how long it has waited already.
+                let overdue = frame.packet().and(self.output.admission.check_wait().err());
+                overdue.map_or(held, Verdict::Drop)
             }
             Entry::Port { ref header, .. } => ingress::hold_no_call(held, header, &frame),
             _ => held,
