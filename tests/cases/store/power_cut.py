@@ -335,6 +335,27 @@ def mended_disk() -> Verdict:
     return ends_well(site, leaks + more, {"VMs talked on the lagging disk": bool(early), "dark": len(talk) < 2, "no writes": not site.write(20)})
 
 
+def dropped_members_return() -> Verdict:
+    """One member is forced alone. After a second cut the two that it dropped boot first, and no witness remembers anything.
+
+    The word is given in advance. Control: it is not.
+    """
+    site = Site(has_word=not CONTROL)
+    cloud, node = site.cloud, site.cloud.nodes[site.first]
+    site.cut_power()
+    site.switch_on(but=site.others)
+    time.sleep(3)
+    cloud.command(f"force-start --alone --member {node.ip}:2379 --credentials {node.home}/keys/credentials {cloud.fleet_flag()}")
+    if not site.write(90):
+        raise Incomplete("the forced member takes no write")
+    site.watch(15)
+    site.delete_rule()
+    site.cut_power(dict.fromkeys(cloud.agents, "empty"))
+    site.switch_on(but=[site.first])
+    _, leaks = site.watch(30)
+    return bool(leaks), f"forbidden packets came from {leaks}"
+
+
 def one_cut_link() -> Verdict:
     """Every machine is back on an intact disk, but two members cannot reach each other. Control: they can."""
     site = Site()
@@ -350,4 +371,5 @@ def one_cut_link() -> Verdict:
 play(
     lagging, old_and_lagging, deposed_leader, five, beside_the_last_release, rollback_after_probation,
     latecomers, no_router, address, unconfirmed_tail, returns_after_give_up, no_witness, only_the_store, mended_disk, one_cut_link,
+    dropped_members_return,
 )

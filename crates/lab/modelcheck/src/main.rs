@@ -19,6 +19,12 @@ enum Command {
         /// How long a member's log gets
         #[arg(default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=6))]
         entries: u8,
+        /// The same beside a false word, where 3 takes far longer
+        #[arg(default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=6))]
+        entries_with_false_word: u8,
+        /// Follow histories in which a term has two leaders. With `3 3`, that shows a loss
+        #[arg(long)]
+        reused_terms: bool,
     },
     /// Run one search
     Search(Setup),
@@ -40,11 +46,16 @@ fn main() -> ExitCode {
             println!("{setup:?}: {states} states, and taken twice after {failure:?}");
             failure.is_none()
         }),
-        Command::Power { entries } => power::Setup::all(entries.into()).iter().all(|setup| {
-            let (states, failure) = power::search(setup);
-            println!("{setup:?}: {states} states, and wrong after {failure:?}");
-            failure.is_none()
-        }),
+        Command::Power { entries, entries_with_false_word, reused_terms } => {
+            let mut all = power::Setup::all(entries.into());
+            (all[2].entries, all[2].follows_reused_terms) =
+                (entries_with_false_word.into(), reused_terms);
+            all.iter().all(|setup| {
+                let (states, failure) = power::search(setup);
+                println!("{setup:?}: {states} states, and wrong after {failure:?}");
+                failure.is_none()
+            })
+        }
         Command::Search(setup) => is_safe(setup),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -36,6 +36,8 @@ pub struct Setup {
     pub gives_word: bool,
     /// Even a false word may lose no confirmed write. No design meets this.
     pub is_strict: bool,
+    /// Go on in histories in which a false word has given one term two leaders. Some of those go wrong.
+    pub follows_reused_terms: bool,
     /// The clause that is taken away.
     pub without: Option<Clause>,
 }
@@ -296,7 +298,9 @@ pub fn search(setup: &Setup) -> (usize, Option<(&'static str, Vec<Step>)>) {
     let (states, steps) = shortest_history(is_wrong, |world: &World, offer| {
         // A false word beside a forgotten vote can give a term two leaders. No rule can then compare their logs.
         let is_beyond_rules = world.has_reused_term && world.has_word && world.has_gone_back;
-        if !is_beyond_rules && world.disks.iter().all(|it| usize::from(it.term) <= setup.entries) {
+        if (setup.follows_reused_terms || !is_beyond_rules)
+            && world.disks.iter().all(|it| usize::from(it.term) <= setup.entries)
+        {
             world.steps(setup, offer);
         }
     });

@@ -184,6 +184,8 @@ async fn claim(
 ) -> Result<Launch, String> {
     if before.forced.is_some() {
         enlist_running(supervisor, &before.reports).await?;
+        // A busy member may have missed one round.
+        enlist_running(supervisor, &gather_by_any_way(supervisor).await).await?;
     }
     supervisor.set_stage(Stage::Started);
     let token = founding_token(&before.reports);
