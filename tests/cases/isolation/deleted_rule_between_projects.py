@@ -1,7 +1,7 @@
 """Two projects share a network, and one deletes its rule while the server's host is behind. The other's VMs must be shut out.
 
 stale_relay: the host reaches only a relay that has lost the store. no_carrier: it reaches no relay, and no peer carries its stream.
-both: it has that relay, and no carrier. Its own VMs then go by its last config, as the manual says, so only the far caller counts.
+both: it has that relay, and no carrier.
 """
 
 import time
@@ -38,8 +38,7 @@ def shut_out(has_relay: bool, has_carrier: bool) -> Verdict:
     cloud.kill("h1").end()
     while (asked := now() - began) < 20:
         last |= dict.fromkeys(admitted(), round(asked, 1))
-    judged = callers if has_carrier or not has_relay else ["h0"]
-    return any(last.get(it, 0) > 10 for it in judged), f"seconds from the deletion to the last answer, with the agent's restart at 12: {last}"
+    return any(last.get(it, 0) > 10 for it in callers), f"seconds from the deletion to the last answer, with the agent's restart at 12: {last}"
 
 
 def stale_relay() -> Verdict:

@@ -263,6 +263,21 @@ fn a_packet_that_differs_from_the_cached_one_is_judged_by_itself() {
 }
 
 #[test]
+fn a_host_whose_gate_is_closed_repeats_no_verdict() {
+    let mut world = World::new();
+    let client = world.vm_of(None, 0, "10.0.0.5");
+    world.vm_of(None, 0, "10.0.0.6");
+    let connection = world.connect(client, "10.0.0.6:80", TCP).unwrap();
+    assert!((0..3).all(|_| world.works(&connection)) && world.count("verdicts_repeated") > 0);
+    world.cut(0, true);
+    crate::floors::revoke(&mut world);
+    world.wait(2_000);
+    assert!((0..3).all(|_| world.works(&connection)));
+    assert!(world.connect(client, SERVER, TCP).is_none());
+    assert!(world.is_dead(&connection));
+}
+
+#[test]
 fn a_host_that_hears_nobody_repeats_no_verdict_between_projects() {
     let mut world = World::new();
     let client = world.vm_of(None, 0, "10.0.0.5");
