@@ -57,14 +57,6 @@ fn rejects_nothing(report: &Value) -> Result<()> {
     Ok(())
 }
 
-/// That count includes what a host allows because it is over 3 s late. Only then may a run be repeated for it.
-fn allows_nothing_wrongly(report: &Value, said: &str) -> Result<()> {
-    let is_none = |kind: &str| report["violations"][kind] == 0;
-    assert!(is_none("wrongly_allowed") || !is_none("applied_late"), "{said}");
-    ensure!(is_none("wrongly_allowed"), "{said}");
-    Ok(())
-}
-
 #[test]
 fn three_machines_make_one_report() {
     unless_starved(|| {
@@ -237,10 +229,9 @@ fn members_make_the_changes_and_meet_their_limits() {
             let text =
                 std::fs::read(folder.path().join("run/report.json")).context(said.clone())?;
             let report: Value = serde_json::from_slice(&text).unwrap();
-            for violation in ["leaked", "lost_writes", "refused_but_applied"] {
+            for violation in ["leaked", "wrongly_allowed", "lost_writes", "refused_but_applied"] {
                 assert_eq!(report["violations"][violation], 0, "{said}");
             }
-            allows_nothing_wrongly(&report, &said)?;
             rejects_nothing(&report).map(|()| report)
         };
         let booted = run("")?["probed_effect_ms"]["by_kind"]["boot"].take();
@@ -268,10 +259,11 @@ fn a_dual_stack_run_carries_its_calls_and_gives_no_wrong_answer() {
             finish(start(folder.path(), "bench tiny.toml --set traffic.ipv6_share=0.9 --out run"));
         let text = std::fs::read(folder.path().join("run/report.json")).context(said.clone())?;
         let report: Value = serde_json::from_slice(&text).unwrap();
-        for violation in ["leaked", "mistranslated", "damaged", "duplicated", "lost_writes"] {
+        for violation in
+            ["leaked", "wrongly_allowed", "mistranslated", "damaged", "duplicated", "lost_writes"]
+        {
             assert_eq!(report["violations"][violation], 0, "{said}");
         }
-        allows_nothing_wrongly(&report, &said)?;
         // A stalled generator can cause these two.
         for violation in ["wrongly_dropped", "wrong_tables"] {
             ensure!(report["violations"][violation] == 0 || report["valid"] == false, "{said}");
