@@ -848,7 +848,7 @@ Rows 211 and 330 to 363 are new, 29 in all. The checker judges only 211 and a pa
 
 | check | commit | result |
 |---|---|---|
-| `make contract`, seed 723661, by somebody who wrote none of it | `a81af016` | **It failed.** Of 167 episodes, with 1,802 faults and 4.7 million packets, 164 passed, and none showed a wrong answer. Two broke rows 17 and 59, since [a lost store waits for every host](../docs/operating/restore.md#a-lost-store-waits-for-every-host), and were not played to their end. In one, [the check was wrong](bugs/0.3.0/checker-out-of-date.md#seed-723661). With seed 7311, `migration_storm_with_gateways` **breaks rows 5, 7 and 16** by [a known bug](../docs/known-issues.md#a-new-public-port-after-3-minutes-of-drops). |
+| `make contract`, seed 723661, by somebody who wrote none of it | `a81af016` | **It failed.** Of 167 episodes, with 1,802 faults and 4.7 million packets, 164 passed, and none showed a wrong answer. Two broke rows 17 and 59, since [a lost store waits for every host](../docs/known-issues.md#a-lost-store-waits-for-every-host), and were not played to their end. In one, [the check was wrong](bugs/0.3.0/checker-out-of-date.md#seed-723661). With seed 7311, `migration_storm_with_gateways` **breaks rows 5, 7 and 16** by [a known bug](../docs/known-issues.md#a-new-public-port-after-3-minutes-of-drops). |
 | `make upgrade` from 0.4.0, seed 3314 | `3223d004` | All 6 episodes passed, with the plain programs of both. |
 
 ## The tests that changed after a2d41ff2

@@ -291,7 +291,7 @@ The method was to print, at the failing audit, each flow that the hosts counted 
 | 10,000,153 and 10,005,737 | A storm of about a minute filled a table of 4,096 flows. New flows replaced [unproven](../docs/internals/datapath.md) ones, since these servers had acknowledged no data. | As designed. They count as lost. |
 | 10,000,148 | A port was bound to another host, back, and there again, before its guest left. That looks like a fall back, and a gateway had rebooted, so datagrams waited for 193 s. | As designed. It counts as lost. |
 | 10,002,796 | An agent was killed between its challenge and the answer. That session's next burst was dropped as `replayed`, for one round trip. | As designed. It counts as lost. |
-| 10,004,856 | A floating IP went to another VM, whose host reset the first VM's client. The tenant gave it back 2.7 s after the move, and the client's next segment passed. | [A limit](../docs/internals/datapath.md#a-floating-ip-that-comes-back), with an expected failure. The simulator still counts it as a wrong answer. |
+| 10,004,856 | A floating IP went to another VM, whose host reset the first VM's client. The tenant gave it back 2.7 s after the move, and the client's next segment passed. | [A limit](../docs/known-issues.md#a-floating-ip-that-comes-back), with an expected failure. The simulator still counts it as a wrong answer. |
 | 10,011,082 | A server's SYN-ACK was allowed when its host read it, and was then held for 485 ms for a client that was arriving there. The rule was deleted meanwhile, the client moved on, and the packet followed it. | Open, and counted as a wrong answer (`verdict`). The check allows such a held packet only if the client is still on that host at the delivery. |
 
 **The check's count.** [A connection counts from its first packet](../docs/load-balancers.md#connection-limits), but the check counted only one whose SYN a guest had taken, and only once.

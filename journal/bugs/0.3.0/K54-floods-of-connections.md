@@ -1,7 +1,7 @@
 # K54. A flood of connections delays new ones (open in part)
 
 - **Found by:** the project's own tests.
-- **How it shows:** see [the known issue](../../../docs/operating/fair-shares.md#many-addresses-flood-a-listener).
+- **How it shows:** see [the known issue](../../../docs/known-issues.md#many-addresses-flood-a-listener).
 - **Cause:** the kernel's backlog fills before any certificate is shown. etcd had one backlog for all addresses.
 - **Fix:** each of etcd's ports has 16 backlogs, chosen by the source's last bits, and accepts from them in turn (`etcd/backlogs.go`).
 - **Test:** `one_address_cannot_fill_etcds_backlog_for_all`.
