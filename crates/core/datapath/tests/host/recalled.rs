@@ -412,6 +412,23 @@ fn a_repeated_syn_keeps_its_public_port_although_the_store_answers_before_its_ga
 }
 
 #[test]
+fn a_repeated_syn_keeps_its_public_port_although_its_agent_restarts_after_the_loss() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let first = world.send(vm, &syn).unwrap();
+    world.restart(0, Disk::Blank);
+    let inside = world.packet(vm, "10.0.0.99:53", Kind::Udp);
+    world.inject(vm, &inside.bytes());
+    world.wait(3_000);
+    assert_eq!(world.count("terms_begun"), 1);
+    world.restart(0, Disk::Kept);
+    world.inject(vm, &syn.bytes());
+    world.wait(1_000);
+    assert_eq!(world.arrival(), Some(first));
+}
+
+#[test]
 fn a_stream_that_has_been_quiet_since_its_first_answer_is_resumed_by_either_gateway() {
     for dead in [0, 1] {
         let mut world = World::new();

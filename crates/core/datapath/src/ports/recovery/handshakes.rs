@@ -57,10 +57,16 @@ impl Handshakes {
         };
         let now = cx.host.now;
         if self.run != Some(table.run) {
-            let is_lost = table.past.term.is_none() && cx.is_activated() && !expects_parent;
-            let until = now + TCP_TRANSITORY;
-            let lost = Self { run: Some(table.run), until, state: State::Unasked };
-            *self = if is_lost { lost } else { Self::default() };
+            // A young term may follow a loss that an earlier process, or the last host, has not asked about.
+            let lost_at = match table.past.term {
+                Some(_) => (!table.past.is_complete).then_some(table.term_since),
+                None => (cx.is_activated() && !expects_parent).then_some(now),
+            };
+            *self = lost_at.map_or_else(Self::default, |at| Self {
+                run: Some(table.run),
+                until: at + TCP_TRANSITORY,
+                state: State::Unasked,
+            });
         }
         self.state = match std::mem::take(&mut self.state) {
             _ if now >= self.until => State::Known,
