@@ -1,6 +1,6 @@
 //! One port's move. Its owner goes on working meanwhile, so each step holds only for the port as it was last seen.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meshgate_client::{Client, Error, Request, StatusCode};
@@ -11,8 +11,8 @@ use super::Move;
 /// Promise 1: by then every connected host has the prepared binding.
 const PREPARE_PATIENCE: Duration = Duration::from_secs(3);
 
-/// How often a step is tried for a port that keeps changing.
-const TRIES: usize = 10;
+/// How long a step is tried for a port that keeps changing.
+const STEP_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Mover<'a> {
     pub client: &'a Client,
@@ -38,7 +38,8 @@ impl Mover<'_> {
     async fn prepare(&self, one: &mut Move) -> Result<Option<Revision>> {
         let first = self.targets.iter().position(|it| *it == one.to).unwrap_or_default();
         let mut others = self.targets[first + 1..].iter().chain(&self.targets[..first]);
-        for _ in 0..TRIES + self.targets.len() {
+        let start = Instant::now();
+        while start.elapsed() < STEP_PATIENCE {
             let conflict =
                 match self.client.prepare_binding(one.port, &one.to, Some(one.revision)).await {
                     Err(error @ Error::Refused { status: StatusCode::CONFLICT, .. }) => error,
@@ -70,7 +71,8 @@ impl Mover<'_> {
 
     /// Returns whether it has. If the port is no longer for this command to move, the prepared binding is deleted.
     async fn activate(&self, one: &mut Move) -> Result<bool> {
-        for _ in 0..TRIES {
+        let start = Instant::now();
+        while start.elapsed() < STEP_PATIENCE {
             let host = self.host_of(one).await?;
             let is_there = host.as_ref() == Some(&one.to);
             // The hosts activate a binding themselves once its guest has moved.
