@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use meshgate_neutron::import::Attributes;
+use meshgate_neutron::import::{Attributes, INNER_RANGE};
 use serde_json::Value;
 
 use super::super::kinds::{ADDRESS_GROUPS, BALANCERS, Lists, MEMBERS, PORTS, RULES};
@@ -12,8 +12,8 @@ use super::{INTERFACES, all, by_id, entries, owner, text};
 
 /// Those that have their address by a pair, that have no way to the VIP, or whose ports admit only other sources.
 pub fn unreached(lists: &Lists) -> Vec<&Attributes> {
-    let [balancers, pools, subnets, address_groups] =
-        [BALANCERS, "pools", "subnets", ADDRESS_GROUPS].map(|it| by_id(lists, it));
+    let [balancers, pools, networks, subnets, address_groups] =
+        [BALANCERS, "pools", "networks", "subnets", ADDRESS_GROUPS].map(|it| by_id(lists, it));
     let (mut owners, mut pairs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
     let (mut rules, mut routed) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for port in all(lists, PORTS) {
@@ -35,6 +35,11 @@ pub fn unreached(lists: &Lists) -> Vec<&Attributes> {
         let balancer = balancers
             .get(entries(pool, "loadbalancers", "id").next()?)
             .filter(|it| text(it, "provider") != "ovn")?;
+        let network = networks.get(text(balancer, "vip_network_id"));
+        if network.is_some_and(|it| it.get("router:external") == Some(&Value::Bool(true))) {
+            // Its address in this range is not chosen yet.
+            return Some(INNER_RANGE.broadcast().into());
+        }
         let mut vips = entries(balancer, "additional_vips", "ip_address")
             .chain([text(balancer, "vip_address")]);
         vips.find(|it| it.contains(':') == text(member, "address").contains(':'))?

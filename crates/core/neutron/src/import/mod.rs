@@ -21,7 +21,7 @@ pub(crate) use steps::write;
 use uuid::Uuid;
 
 pub use crate::directory::CLOUD_PROJECT;
-pub use crate::resources::ports::ROUTER_INTERFACE;
+pub use crate::resources::{lbaas::public::INNER_RANGE, ports::ROUTER_INTERFACE};
 
 /// The `device_owner`s of Neutron's DHCP, DNS and metadata servers. Guests go on calling their addresses, so on a
 /// shared network their ports are kept.

@@ -27,7 +27,7 @@ use crate::{
 
 /// Each such network has a part of this. Members see their connections come from there.
 /// It is the end of RFC 6598's range, from which no client on the Internet calls.
-const INNER_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(100, 127, 0, 0), 16);
+pub const INNER_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(100, 127, 0, 0), 16);
 /// Room for the router, the VIP, and proxies with their successors.
 const INNER_LENGTH: u8 = 28;
 
