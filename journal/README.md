@@ -148,6 +148,8 @@ These twenty entries explain most of the design, in an order in which they can b
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [encryption](encryption.md): keys for each pair without a handshake, AEGIS against AES-GCM, rotation, and stolen hosts.
+- [the-gate](the-gate.md): why a host that knows it is behind passes nothing, and why the fence between projects stays.
+- [changed-tests-0.6.0](changed-tests-0.6.0.md): a second reading of the tests that 0.6.0 changed, and what each now lets pass.
 - [vouching](vouching.md): how a rebooted gateway stays in service without a lease, and remembers a restore.
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.

@@ -2,7 +2,7 @@
 
 Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, its cause, its fix, its test and what the fix costs.
 [Release 0.2.0](release-0.2.0.md) lists them by code name, and [the known issues](../../docs/known-issues.md) are those that are open.
-[Those of release 0.3.0](0.3.0/README.md) have a folder and names of their own, and so have [those of 0.4.0](0.4.0/README.md).
+[Those of release 0.3.0](0.3.0/README.md) have a folder and names of their own, and so have those of [0.4.0](0.4.0/README.md) and [0.5.0](0.5.0/README.md).
 
 **Lost data, and a cloud that lies after a restore**
 
