@@ -285,6 +285,27 @@ async fn a_member_that_only_applies_writes_beyond_its_quota_stops_none() {
 }
 
 #[tokio::test]
+async fn a_file_that_outgrows_its_quota_without_an_alarm_is_rewritten() {
+    let (members, writer) = with_one_small_quota().await;
+    let mut writer = Writer { store: members.client_of(1).await, record_bytes: 8, ..writer };
+    let globals = vec![("overwritten".into(), Some(vec![1; 100_000]))];
+    let overwrite = Transaction { globals, ..Transaction::default() };
+    let watcher = Writer::new(&members).await;
+    let size = async || watcher.store.members().await[0].size_bytes;
+    eventually("it is too large", async || {
+        writer.store.commit(&overwrite).await;
+        size().await > 4 << 20
+    })
+    .await;
+    members.signal_supervisor(0, Signal::CONT);
+    eventually("it fits again", async || {
+        writer.save(1).await;
+        (1..4 << 20).contains(&size().await)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_full_member_whose_supervisor_is_frozen_has_its_file_rewritten_by_the_others() {
     let (members, writer) = with_one_small_quota().await;
     let mut writer = Writer { store: members.client_of(0).await, record_bytes: 8, ..writer };

@@ -96,10 +96,19 @@ impl Maintenance<'_> {
         let tight = status.is_out_of_space()
             || status.used_bytes > quota / 4 * 3
             || free_bytes < LOW_DISK_BYTES;
-        if tight && self.squeezed_at.is_none_or(|at| at.elapsed() > SQUEEZE_INTERVAL) {
+        let may_squeeze = self.squeezed_at.is_none_or(|at| at.elapsed() > SQUEEZE_INTERVAL);
+        if tight && may_squeeze {
             tracing::warn!(status.used_bytes, free_bytes, "short of space; dropping all history");
             self.squeezed_at = Some(Instant::now());
             return self.squeeze(own, &status, free_bytes).await;
+        }
+        // Only a member that is asked for a write raises the alarm. This one would, as soon as it led.
+        let is_bloated = status.size_bytes >= quota && !tight;
+        if is_bloated && may_squeeze && free_bytes > status.used_bytes + LOW_DISK_BYTES {
+            tracing::info!(status.size_bytes, "rewriting a file that has outgrown its quota");
+            self.squeezed_at = Some(Instant::now());
+            own.call(Defragment {}).await?;
+            return Ok(());
         }
         let (compacted_at, compacted) = self.compacted;
         let has_grown = status.used_bytes > self.least_used_bytes + quota / 100;
@@ -136,7 +145,7 @@ impl Maintenance<'_> {
         Ok(())
     }
 
-    /// Freed pages are used again, so the file is rewritten only once writes have stopped anyway:
+    /// Freed pages are used again, so this rewrites the file only once writes have stopped anyway:
     /// a member answers nothing meanwhile.
     async fn squeeze(
         &mut self,
